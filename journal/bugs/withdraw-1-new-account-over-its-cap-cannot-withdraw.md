@@ -1,4 +1,4 @@
-# withdraw-1: a new account whose only note is over its cap cannot withdraw a request (open)
+# withdraw-1: a new account whose only note is over its cap cannot withdraw a request
 
 **Found by** a model that tested the fixes to a shop's books.
 
@@ -6,8 +6,10 @@
 
 **Cause** (read). An account with a note counts as one that can make a transaction, so the withdrawal waits for a void. But only a note opens an account, and the cap forbids that one.
 
-**No fix was built, for lack of time.** Such an account should withdraw in its file, like one with no money. The wallet learns that the cap bars the note only after it has read the rulebook, so the choice must wait for that.
+**Fix.** Such an account withdraws in its file, like one with no money. An account that is not open first reads the rulebook, and makes a void only if one of its notes fits under the cap. A pair asks the same before it decides whether its partner must be there.
 
 **What was not a bug.** After an unfreeze, `claim` and `request-status` exit without waiting for a saved withdrawal. The request then reads `open`, which is true, and the repeat that the message asks for withdraws it.
 
-**Test.** A case among [the known issues](../../docs/known-issues.md).
+**Test.** `a_new_account_whose_only_note_is_over_its_cap_withdraws_in_its_file`.
+
+**Cost.** A withdrawal reads the rulebook and syncs once more, while the account has a note and is not open.

@@ -82,3 +82,22 @@ async fn a_withdrawal_whose_block_is_lost_stands_on_the_device_that_knew_it() {
     assert_eq!(found["status"], "withdrawn");
     assert_eq!(found["payments"][0]["late"], true);
 }
+
+#[tokio::test]
+async fn a_new_account_whose_only_note_is_over_its_cap_withdraws_in_its_file() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    for id in ["--id=tea", "--id=jam"] {
+        shop.json(&["request", "5", id]).await;
+    }
+    let base = ["tier", "base", "--balance-cap", "100"];
+    town.network.tally(&base).await.success();
+    for (amount, id, balance) in [(101, "tea", 0), (100, "jam", 100)] {
+        issuer.pay(&shop, amount, &[]).await;
+        shop.json(&["withdraw-request", id]).await;
+        let found = shop.json(&["request-status", id]).await;
+        assert_eq!(found["status"], "withdrawn");
+        // A note that fits opens the account, with the void.
+        assert_eq!(shop.money().await, [balance, 101, 0]);
+    }
+}

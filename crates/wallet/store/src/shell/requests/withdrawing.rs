@@ -1,7 +1,10 @@
 //! Ends a request, for every device of the account.
 
+use tally_protocol::ChainTime;
+
 use crate::{
     Error, OpenWallet, PaymentRequest,
+    shell::driver::Driver,
     store::{ReadTo, WithdrawalStep},
 };
 
@@ -29,20 +32,29 @@ impl OpenWallet {
         Ok(())
     }
 
-    /// If not, as with a view key or an account that has never had money, a withdrawal holds in this
-    /// file alone.
+    /// If not, as with a view key or an account that has never been able to take money in, a withdrawal
+    /// holds in this file alone.
     pub async fn withdraws_on_the_ledger(&self) -> Result<bool, Error> {
-        self.with(|driver| Ok(driver.can_void())).await
+        let needs_the_cap = self.with(|driver| {
+            let needs_it = driver.can_void() && driver.is_unopened();
+            needs_it.then(|| driver.wallet.doubt_rulebook());
+            Ok(needs_it)
+        });
+        if needs_the_cap.await? {
+            self.sync().await?;
+        }
+        self.with(|driver| Ok(driver.can_void_a_request())).await
     }
 
     async fn next_step_to_withdraw(&self, id: &str) -> Result<Option<WithdrawalStep>, Error> {
         self.sync().await?;
+        self.withdraws_on_the_ledger().await?;
         let read_to = self.seen_to().await?;
         self.sync().await?;
         self.finish_cross_check().await?;
         let id = id.to_owned();
         self.with(move |it| {
-            let can_void = it.can_void();
+            let can_void = it.can_void_a_request();
             it.store.withdraw_request(&id, read_to, can_void)
         })
         .await
@@ -65,6 +77,27 @@ impl OpenWallet {
             })
         })
         .await
+    }
+}
+
+impl Driver {
+    fn is_unopened(&self) -> bool {
+        (self.wallet.progress().state).is_some_and(|it| it.is_unopened())
+    }
+
+    /// The void that opens an account takes in a note, which must fit under the balance cap.
+    fn can_void_a_request(&self) -> bool {
+        let (wallet, progress) = (&self.wallet, self.wallet.progress());
+        let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();
+        let allowance =
+            progress.allowance(self.handles.headers.keyring(), wallet.account(), now_ms);
+        let has_room = allowance
+            .filter(|_| self.is_unopened())
+            .is_none_or(|allowance| {
+                let mut notes = wallet.notes().map(|it| &it.note);
+                notes.any(|it| it.hold().is_none() && allowance.can_open_with(it.amount))
+            });
+        self.can_void() && has_room
     }
 }
 
