@@ -1,4 +1,4 @@
-# fjord-3: a read that takes about 5 s to cross a slow link is refused every time (open)
+# fjord-3: a read that takes about 5 s to cross a slow link was refused every time
 
 **Found by** a model that tested the fixes to gateways and the chain clock. Its report comes first.
 
@@ -19,6 +19,26 @@ By the code, a lone read fails once it needs over about 4 s on a shared link or 
 
 **Suggested fix.** Take the first answer of either try, and count a late answer as movement even if its read was taken back.
 
-## What became of it
+## Fix
 
-One fix was written and taken out unrun: leaving a second try with its server for 64 s. The test of a read that every server sits on demands a refusal within 10 s, and that is alder-2, which is worse. Taking the first answer of either try would not be enough, since the two share the link. The gateway must see that a reply's bytes are coming. [The known issues](../../docs/known-issues.md) lead to its test.
+A link already counted the bytes of a message that is not whole yet. The server now tells the machine, twice a tick, which of its connections for reads are in the middle of one. No read on such a connection is taken back: it may be that answer, or behind it.
+A server whose disk hangs sends no such bytes, so its reads still move after 2 s.
+
+| Not chosen | Why |
+|---|---|
+| Leave a second try with its server for 64 s | It was written and taken out unrun. A read that every server sits on must be refused within 10 s, and that is alder-2, which is worse |
+| Take the first answer of either try | The two still share the link, and the page crosses it twice |
+| Count any arriving bytes as a late answer from that server | A server whose disk hangs still sends prompt answers from memory. One of them in every 2 s would keep all its reads there |
+| Read the call's id from the unfinished message | A message holds several answers, and those behind it are making progress too |
+
+At first the word ended with the answer's last byte. A test then lost a page of 30 s to a look that fell between that byte and the answer's reaching the machine. The word now lasts a tick longer.
+
+## Tests
+
+`a_read_whose_answer_is_arriving_is_begun_once_however_long_that_takes` and `a_read_that_is_sat_on_waits_only_for_answers_that_arrive_on_its_own_connection`, in [disks.rs](../../crates/gateway/machine/tests/rules/disks.rs).
+End to end, `a_page_that_crosses_a_slow_link_for_longer_than_any_read_waits_is_answered`. All three fail without the fix.
+
+## Cost
+
+A lock for each connection for reads, 20 times a second. A read that is sat on waits 2 s more each time that its look comes within 0.2 s of another large answer on the same connection.
+A read of which a server sends nothing for over 6 s is still refused, since that cannot be told from a hung disk.

@@ -432,6 +432,33 @@ async fn a_gateway_cut_from_the_leader_pays_through_a_follower() {
 }
 
 #[tokio::test]
+async fn a_page_that_crosses_a_slow_link_for_longer_than_any_read_waits_is_answered() {
+    const NOTES: u32 = 1000;
+    let network = Network::start_with(|shape, _| shape.gateways = 1).await;
+    let (payer, payee) = (network.account(), network.account());
+    let mut draft = payer.draft(&network.tip().await);
+    (draft.outputs).extend((0..NOTES).map(|_| (payee.note(1), payee.address)));
+    let paid_at = network.commit(&payer.sign(draft)).await.height();
+    network.wait_for_height(paid_at + 8).await;
+    // The page takes 10 s, and longer beside the feed.
+    let slow = Conditions {
+        bytes_per_second: Some(48_000),
+        ..Conditions::default()
+    };
+    let (_proxies, gateway) = (put_behind_proxies(&network, slow).await, network.gateway(0));
+    let read = Call::Notes {
+        tag: payee.address.mailbox(),
+        from_position: 0,
+        limit: NOTES,
+        wait_ms: 0,
+    };
+    let ask = async || gateway.ask(read.clone().at_least(paid_at)).await.ok();
+    let page: NotesPage = eventually("the page comes", ask).await;
+    assert_eq!(page.notes.len(), NOTES as usize);
+    network.finish().await;
+}
+
+#[tokio::test]
 async fn a_gateway_on_a_slow_link_sends_wallets_away_only_while_there_is_another() {
     let network = Network::start().await;
     let round_trip = std::time::Duration::from_millis(250);

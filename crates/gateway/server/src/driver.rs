@@ -8,8 +8,8 @@ use tally_api::{AccountRow, Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Block, Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, Receipts, RosterAnswer,
-    StreamId, Verdicts,
+    Block, Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, ReadKind, Receipts,
+    RosterAnswer, StreamId, Verdicts,
     limits::{TICK, WORK_PER_ROUND},
 };
 use tally_node::{NodeFolder, Tls, threads};
@@ -188,6 +188,7 @@ impl Driver {
             if now >= next_report {
                 next_report = now + TICK / 2;
                 self.report(now, shutdown.is_cancelled());
+                self.tell_of_arriving_answers();
             }
             self.flush();
             // Work that has begun goes first. So where cores are short, the queue forms in the lanes.
@@ -215,6 +216,17 @@ impl Driver {
         let figures = self.machine.figures(now);
         show_figures(&figures);
         self.figures.send_replace(figures);
+    }
+
+    fn tell_of_arriving_answers(&mut self) {
+        for kind in ReadKind::ALL {
+            let mirrors = (self.mirrors.all()).map(|(at, it)| (at, &it.reads[kind as usize]));
+            for (server, link) in self.reads[kind as usize].iter().enumerate().chain(mirrors) {
+                if link.bytes_arriving() > 0 {
+                    self.machine.handle_read_bytes(server, kind);
+                }
+            }
+        }
     }
 
     fn take(&mut self, input: Input) {

@@ -43,6 +43,10 @@ impl Mirrors {
         self.links.get(&server)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (usize, &MirrorLinks)> {
+        self.links.iter().map(|(server, links)| (*server, links))
+    }
+
     /// Dials the new ones and drops the rest. Returns all that it now has, if the list has changed.
     pub fn follow(&mut self, registered: &[RegisteredNode]) -> Option<Vec<usize>> {
         if registered == self.registered {

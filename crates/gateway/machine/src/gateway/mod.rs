@@ -13,8 +13,8 @@ use tally_protocol::{Intent, Keyring, PublicKey, SealingKey};
 
 use self::intake::Intake;
 use crate::{
-    Caller, Client, Config, Figures, JournalWrite, Output, ReadId, RosterAnswer, StreamId, Unfit,
-    Verdicts,
+    Caller, Client, Config, Figures, JournalWrite, Output, ReadId, ReadKind, RosterAnswer,
+    StreamId, Unfit, Verdicts,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
@@ -129,6 +129,11 @@ impl<C: Caller> Gateway<C> {
         if let Some(purpose) = self.out.reads.answered(now, id, &reply, &self.replicas) {
             self.deliver(purpose, reply);
         }
+    }
+
+    /// The server is in the middle of an answer to a read of this kind. Say so at least once a tick.
+    pub fn handle_read_bytes(&mut self, server: usize, kind: ReadKind) {
+        self.out.reads.bytes_came(server, kind);
     }
 
     fn deliver(&mut self, purpose: Purpose<C>, reply: ReplyBody) {

@@ -52,6 +52,10 @@ pub enum ReadKind {
     Paged,
 }
 
+impl ReadKind {
+    pub const ALL: [Self; 3] = [Self::Outcome, Self::Small, Self::Paged];
+}
+
 #[derive(Debug)]
 pub struct Read {
     pub id: ReadId,
@@ -145,6 +149,10 @@ impl<P> Reads<P> {
 
     pub fn set_calls_wait(&mut self, calls_wait: bool) {
         self.pace.calls_wait = calls_wait;
+    }
+
+    pub fn bytes_came(&mut self, server: usize, kind: ReadKind) {
+        self.stalls.bytes_came(server, kind);
     }
 
     /// Gives `purpose` back if the client has used up its share.
@@ -334,7 +342,8 @@ impl<P> Reads<P> {
             let Some((server, _)) = entry.with else {
                 continue;
             };
-            if self.stalls.is_moving(server) || now < entry.stays_until() {
+            let kind = kind_of(&entry.request.call);
+            if self.stalls.is_moving(server, kind) || now < entry.stays_until() {
                 self.stalls.watch(id);
                 continue;
             }

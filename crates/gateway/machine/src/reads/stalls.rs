@@ -1,14 +1,14 @@
 //! Which reads a server is sitting on, as one does whose disk hangs. Its probes would not show that, since
 //! they are answered from memory.
 //!
-//! A slow server sits on none, however long its queue: its late answers keep coming. Time is counted in
-//! ticks, so a pause of this gateway is held against nobody.
+//! A slow server sits on none, however long its queue or slow its link: its late answers keep coming, or
+//! one is on its way. Time is counted in ticks, so a pause of this gateway is held against nobody.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 
-use super::ReadId;
+use super::{ReadId, ReadKind};
 use crate::limits::{READ_STALL_TICKS, READS_AVOID_TICKS};
 
 #[derive(Default)]
@@ -19,6 +19,8 @@ pub(super) struct Stalls {
     /// By server: when its last late answer came, and when it was last found sitting on a read.
     moved_at: HashMap<usize, u32>,
     sat_at: HashMap<usize, u32>,
+    /// By connection: when part of an answer last came. Any read on it may be that one, or behind it.
+    bytes_at: HashMap<(usize, ReadKind), u32>,
 }
 
 impl Stalls {
@@ -36,19 +38,25 @@ impl Stalls {
         }
     }
 
+    pub fn bytes_came(&mut self, server: usize, kind: ReadKind) {
+        self.bytes_at.insert((server, kind), self.ticks);
+    }
+
     /// Returns the tries that are due for a look. They are no longer watched.
     pub fn tick(&mut self, is_open: impl Fn(ReadId) -> bool) -> Vec<ReadId> {
         self.ticks += 1;
         let ticks = self.ticks;
         self.moved_at.retain(|_, at| ticks < *at + READ_STALL_TICKS);
         self.sat_at.retain(|_, at| ticks < *at + READS_AVOID_TICKS);
+        // An answer that has just become whole gets a tick to be handed over.
+        self.bytes_at.retain(|_, at| ticks <= *at + 2);
         let next = || (self.watched).pop_front_if(|it| it.0 <= ticks || !is_open(it.1));
         let tries = std::iter::from_fn(next).map(|it| it.1);
         tries.filter(|id| is_open(*id)).collect()
     }
 
-    pub fn is_moving(&self, server: usize) -> bool {
-        self.moved_at.contains_key(&server)
+    pub fn is_moving(&self, server: usize, kind: ReadKind) -> bool {
+        self.moved_at.contains_key(&server) || self.bytes_at.contains_key(&(server, kind))
     }
 
     pub fn avoid(&mut self, server: usize) {

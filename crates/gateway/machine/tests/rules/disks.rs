@@ -1,9 +1,9 @@
-//! Servers whose disks hang or are slow, while their probes are prompt.
+//! Servers whose disks hang, or whose disks or links are slow, while their probes are prompt.
 
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
-use tally_gateway_machine::{Client, FIRST_MIRROR};
+use tally_gateway_machine::{Client, FIRST_MIRROR, ReadKind};
 
 use crate::world::{Phone, World};
 
@@ -90,4 +90,35 @@ fn no_read_is_taken_from_a_long_queue_that_moves_or_for_a_pause_of_the_gateway()
     world.run(600);
     assert!(are_answered(&paused));
     assert_eq!(world.reads() - before, 61);
+}
+
+#[test]
+fn a_read_whose_answer_is_arriving_is_begun_once_however_long_that_takes() {
+    for (disk_ms, page_ms) in [(0, 5000), (1800, 5000), (0, 30_000)] {
+        let mut world = World::new();
+        set_disks(&mut world, Duration::from_millis(disk_ms));
+        (world.replicas.iter_mut()).for_each(|it| it.page_time = Duration::from_millis(page_ms));
+        let (before, slow) = (world.reads(), histories(&mut world, 1));
+        world.run(disk_ms + page_ms);
+        assert!(are_answered(&slow), "{disk_ms} and {page_ms} ms");
+        assert_eq!(world.reads() - before, 1);
+    }
+}
+
+#[test]
+fn a_read_that_is_sat_on_waits_only_for_answers_that_arrive_on_its_own_connection() {
+    let mut world = World::new();
+    set_disks(&mut world, FOR_EVER);
+    let run_beside = |world: &mut World, kind, ticks| {
+        for _ in 0..ticks {
+            (0..3).for_each(|replica| world.gateway.handle_read_bytes(replica, kind));
+            world.run(100);
+        }
+    };
+    let (before, stuck) = (world.reads(), histories(&mut world, 1));
+    run_beside(&mut world, ReadKind::Paged, 30);
+    assert_eq!(world.reads() - before, 1);
+    set_disks(&mut world, Duration::ZERO);
+    run_beside(&mut world, ReadKind::Small, 20);
+    assert!(are_answered(&stuck));
 }

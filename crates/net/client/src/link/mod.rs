@@ -177,7 +177,8 @@ impl Link {
         self.shared().state.lock().segments
     }
 
-    pub(crate) fn bytes_arriving(&self) -> u64 {
+    /// How much has come of a large message that is not whole yet.
+    pub fn bytes_arriving(&self) -> u64 {
         self.shared().state.lock().liveness.bytes_arriving()
     }
 

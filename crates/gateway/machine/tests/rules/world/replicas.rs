@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, Response, pb};
-use tally_gateway_machine::{Block, FIRST_MIRROR, Probed, Read, StreamId};
+use tally_gateway_machine::{Block, FIRST_MIRROR, Probed, Read, StreamId, limits::TICK};
 use tally_protocol::{Batch, Namespace};
 
 use super::{MS, World};
@@ -32,6 +32,8 @@ pub struct Replica {
     pub silent_before: u64,
     /// Added to each read of a history.
     pub disk_time: Duration,
+    /// How long its bytes then take to arrive.
+    pub page_time: Duration,
     pub reads: usize,
 }
 
@@ -91,8 +93,8 @@ impl World {
         Read {
             id,
             replica,
+            kind,
             request,
-            ..
         }: Read,
     ) {
         self.replicas[replica].reads += 1;
@@ -102,8 +104,14 @@ impl World {
         let needs_store =
             matches!(request.call, Call::Transactions { block, .. } if block < silent_before);
         let store_time = STORE_TIMEOUT * u32::from(needs_store && !request.skips_store);
-        let disk_time = self.replicas[replica].disk_time
-            * u32::from(matches!(request.call, Call::Transactions { .. }));
+        let is_history = u32::from(matches!(request.call, Call::Transactions { .. }));
+        let disk_time = self.replicas[replica].disk_time * is_history;
+        let page_time = self.replicas[replica].page_time * is_history;
+        for part in 0..page_time.div_duration_f32(TICK) as u32 {
+            self.after(disk_time + TICK * part, move |it| {
+                it.gateway.handle_read_bytes(replica, kind);
+            });
+        }
         let answer = move |it: &mut Self, is_up: bool| {
             let height = it.height_at(replica);
             let reply = match is_up {
@@ -124,7 +132,7 @@ impl World {
         self.reads_free = self.reads_free.max(self.now) + self.read_time;
         let bytes = ANSWER_BYTES * usize::from(replica < FIRST_MIRROR);
         let on_link = self.link.carry(self.now, bytes) * u32::from(bytes > 0);
-        match self.reads_free - self.now + store_time + disk_time + on_link {
+        match self.reads_free - self.now + store_time + disk_time + page_time + on_link {
             Duration::ZERO => self.answer_after(replica, answer),
             wait => self.after(wait, move |it| it.answer_after(replica, answer)),
         }
