@@ -33,7 +33,13 @@ If every gateway restarts, and the standby is away too or has lost its disk, not
 A rule that closed the first case was built, and passed its test: with two unknown journals, claims waited until one gateway was started or revoked, or for an hour. It was taken out again. Two spare gateways or a lost zone would have stopped every claim after a power cut,
 and a shop whose capture misses its hold's end loses money, which this race never does.
 
-The fix that is left to try is for every gateway to write every hold before it heeds it. That puts each gateway's disk on the way to every `accepted`. There was no time to build it.
+A wait of an hour for any one unknown journal was run too, since only that also covers a standby that has lost its disk. Both expected failures then passed, and four tests failed that demand claims beside one absent gateway.
+After a power cut that one gateway did not survive, no claim or capture would commit on its own for an hour, or until the operator revoked that gateway. So that stayed out as well.
+
+**A wrong guess:** that every gateway could write every hold before it heeds it. Two gateways promise while the third is down, so the third has nothing to write. If it then starts alone, nothing on its disk tells that history from one in which they promised nothing.
+
+So whatever only gateways store, a gateway that starts alone must hold back all claims or risk this race, unless nobody promises while any gateway is down. That does not make it a limit of every design.
+The replicas could store each hold before `accepted`, and refuse a claim for that nonce. That is a new kind of entry in the log, and one more write by a majority for each promise. It has not been built.
 
 ## A wrong first try
 
@@ -43,7 +49,7 @@ At first claims waited for every hold of a gone gateway. `a_hold_ends_with_its_j
 
 `a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_ever`, in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs). For the second fix, in [absences.rs](../../crates/gateway/machine/tests/rules/absences.rs):
 `a_payment_commits_from_its_standbys_disk_if_all_restart_and_its_gateway_stays_away` and `a_gateway_that_restarts_behind_a_cut_sends_no_claim_while_that_peer_has_promises`.
-`a_claim_takes_no_nonce_that_only_two_absent_gateways_know_to_be_promised` is expected to fail, and shows what is left.
+`a_claim_takes_no_nonce_that_only_two_absent_gateways_know_to_be_promised` and `a_claim_takes_no_nonce_that_was_promised_while_its_gateway_was_down` are expected to fail, and show what is left.
 
 ## Cost
 

@@ -188,6 +188,19 @@ fn a_claim_takes_no_nonce_that_only_two_absent_gateways_know_to_be_promised() {
 }
 
 #[test]
+#[should_panic(expected = "the claim has won")]
+fn a_claim_takes_no_nonce_that_was_promised_while_its_gateway_was_down() {
+    let mut network = Network::new(&[0, 1, 2]);
+    network.stopped = vec![2];
+    network.outwait_strays();
+    network.accept(&network.payments(1));
+    network.stopped = vec![0, 1];
+    network.restart(2);
+    network.run(35_000);
+    assert!(!commits_a_claim(&mut network, 2, 0), "the claim has won");
+}
+
+#[test]
 fn a_gateway_that_restarts_behind_a_cut_sends_no_claim_while_that_peer_has_promises() {
     let mut network = Network::new(&[0, 1, 2]);
     network.worlds[0].pool.wait = Duration::from_secs(45);
