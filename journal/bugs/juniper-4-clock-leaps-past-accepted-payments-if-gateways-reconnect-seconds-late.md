@@ -1,5 +1,7 @@
 # juniper-4: the clock leapt past accepted payments when the gateways reconnected seconds late
 
+**This is fixed for a gateway that calls within 10 s of the first. It is open if only a dispatcher or a mirror ran through the outage.**
+
 ## Found by
 
 A model that tested the fixes for `accepted`. It is what [caveat-20](caveat-20-accepted-payment-is-dropped-by-a-reboot-of-seconds.md)'s fix left.
@@ -27,7 +29,28 @@ Issuing a gateway takes a block, so a network that has lost them all needs a way
 
 ## What no design can remove
 
-Once a restarted gateway has called, the rest get 10 s. To the leader, a gateway that runs behind a cut looks just like one that has burnt down. So it must either stop every payment for one lost gateway, or at some point leap without it.
+Suppose that a majority, a gateway, a dispatcher and provers are back, and no machine that ran through the outage can be reached. [Receipts must then resume](../../docs/guarantees.md#p7-a-fault-costs-time-never-a-right-answer) within some bound. Take two histories:
+
+| | The outage | The absent gateway |
+|---|---|---|
+| Short | 5 s | Runs behind a cut that outlasts the bound, with a payment that it accepted |
+| Long | An hour, after which the dates come back 3,595 s slow | Has burnt down |
+
+Every disk, clock and message that the leader can see is the same in both, so its blocks are the same. Their chain clock is either past the payment's deadline or not.
+
+- If it is, wallets of 0.5.0 take that header as proof that the payment never commits, and pay again. So it has expired for good, in the short history too.
+- If it is not, the ledger must take a new payment with that deadline, since wallets count theirs from the chain clock. An intent does not say when it was signed. So in the long history the ledger also takes the old one, from whoever kept a copy, an hour after its payer gave up.
+
+The brief forbids the second. What is left is to give up the bound, so that one lost gateway stops all payments until an operator acts, or to change what a released header means.
+The 10 s are only the choice of that bound. They are longer than the 5 s that are promised, which is [fjord-2](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md).
+
+## What is open
+
+The argument needs every machine that kept running to be out of reach. The limit was once stated for gateways alone, which claimed too much: a dispatcher or a mirror follows the blocks too, and nobody asks it.
+With the dispatchers running, and every replica's and gateway's machine restarted within seconds, all 28 accepted payments expired. With the gateways running as well, all 28 committed.
+
+A dispatcher could report its last block's age as a gateway does, to be checked against the date in the same way. The leader would have to wait for dispatchers too, so one that is lost would bring fjord-2's delay. That was not built.
+[The known issues](../../docs/known-issues.md) lead to its test.
 
 ## Test
 

@@ -3,25 +3,11 @@ dispatchers and the prover are well, yet no receipt comes for 10 s. The promise 
 `--control` starts that gateway too."""
 
 import asyncio
-import struct
-import subprocess
 import time
-import uuid
 
 from harness.api import Caller, accounts, payment
-from harness.program import TALLY
-from labs.common import CONTROL, SOURCE
-from labs.on_harness import run
-
-
-def after_a_boot(net):
-    """The program, as it runs on a machine with another boot id."""
-    library, boot, date = (net.scratch / it for it in ("preload.so", "boot", "date"))
-    source = SOURCE / "tests/independent/one_machine/preload.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    boot.write_text(str(uuid.uuid4()))
-    date.write_bytes(struct.pack("q", 0))
-    return "env", f"LD_PRELOAD={library}", f"BOOT_FILE={boot}", f"DATE_FILE={date}", TALLY
+from labs.common import CONTROL
+from labs.on_harness import after_a_boot, run
 
 
 async def case(net):
