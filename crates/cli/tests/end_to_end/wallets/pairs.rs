@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tally_kernel::Address;
 
 use super::{Person, Town, serving::Server, webhooks::Receiver};
 use crate::harness::{eventually, free_ports};
@@ -48,12 +49,32 @@ impl Pair {
         self.devices[usize::from(index)].spawn(&self.options(index).each_ref().map(String::as_str))
     }
 
+    /// Until a new server has caught up with the ledger, it hands the lead to a partner that has.
+    async fn until_fit(&self, index: u16) {
+        let address: Address = self.devices[0].address.parse().unwrap();
+        let candidate = json!({"is_fit": false, "leads": false, "term": 0, "run": 0});
+        let heartbeat = json!({"account": address.account, "candidate": candidate});
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        let url = format!("http://127.0.0.1:{}/pair/heartbeats", self.port + index);
+        let call = (client.build().unwrap().post(url))
+            .bearer_auth(std::fs::read_to_string(&self.token_file).unwrap())
+            .body(heartbeat.to_string());
+        let is_fit = async || {
+            let answer = call.try_clone()?.send().await.ok()?.bytes().await.ok()?;
+            let answer: Value = serde_json::from_slice(&answer).unwrap();
+            (answer["candidate"]["is_fit"] == true).then_some(())
+        };
+        eventually("the server is fit to lead", is_fit).await;
+    }
+
     /// The leader, and the follower.
     async fn start(&self) -> [Server; 2] {
         let mut servers = [
             Server::of(self.spawn(0)).await,
             Server::of(self.spawn(1)).await,
         ];
+        self.until_fit(0).await;
+        self.until_fit(1).await;
         let leader = async || {
             let roles = [servers[0].role().await, servers[1].role().await];
             (0..2).find(|it| roles[*it] == "leader" && roles[1 - it] == "follower")

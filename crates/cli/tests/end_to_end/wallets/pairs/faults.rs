@@ -92,6 +92,7 @@ async fn a_crowd_of_callers_leaves_the_follower_its_files() {
     let pair = Pair::new(&town, town.person("shop").await).await;
     let leader = Server::of(pair.spawn(0)).await;
     leader.until_role_is("alone").await;
+    pair.until_fit(0).await;
     let mut shell = tokio::process::Command::new("sh");
     shell.args([
         "-c",

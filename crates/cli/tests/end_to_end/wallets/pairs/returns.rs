@@ -18,6 +18,7 @@ impl Pair {
     }
 
     async fn rejoin(&self, index: u16) -> Server {
+        self.until_fit(1 - index).await;
         let server = Server::of(self.spawn(index)).await;
         server.until_role_is("follower").await;
         server
