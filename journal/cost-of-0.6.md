@@ -196,3 +196,13 @@ They took turns for three runs each. All six were valid and had a clean audit, a
 | Gateways' CPU, s | 56.8; 59.9; 61.8 | 64.6; 62.8; 69.7 |
 | Servers' µs for a transaction | 588; 602; 603 | 651; 610; 688 |
 | Told `accepted` | 73,339; 73,370; 72,801 | 73,179; 73,142; 72,862 |
+
+## The evening peak, 9177c209 against a0bef2b0
+
+It shows no cost. They took turns for three runs each, on the same kind of machine and with the same command as above, and all six were valid.
+
+| | 9177c209 | a0bef2b0 |
+|---|---|---|
+| Transactions a second | 13,005; 12,997; 13,049 | 13,002; 13,050; 13,008 |
+| Ordinary p99, ms | 513; 511; 509 | 509; 509; 509 |
+| Servers' µs for a transaction | 235; 227; 218 | 217; 222; 218 |

@@ -4,8 +4,9 @@ info:
   version: "1"
   description: >
     The API of `tally wallet serve`. Amounts are whole minor units, and may need 64 bits. A call that got no
-    answer, or the status "unknown", is safe to repeat as it is: a repeat never changes a final answer. Only
-    `again` asks for a new try. A request with no `id` is made anew each time. Unknown fields and parameters are
+    answer, or the status "unknown", is safe to repeat as it is: a repeat never turns a failure into a payment
+    or pays twice. It can say "unknown" while the network is away, and "reclaimed" once the payer has taken
+    the payment back. Only `again` asks for a new try. A request with no `id` is made anew each time. Unknown fields and parameters are
     refused. Answers may gain fields and codes.
 servers:
   - url: http://127.0.0.1:8420
@@ -717,9 +718,10 @@ components:
             other outcomes: reclaimed, repeat, too_late, try_expired, unknown. With `error`: invalid, key_reused, id_reused,
             uncertain (an earlier order may stand for this one),
             overdraft (the account has never had money, and the key can still be used),
-            over_limit, hold_captured, hold_cancelled, hold_expired, hold_not_open,
+            hold_captured, hold_cancelled, hold_expired, hold_not_open,
             partial, expired, not_refundable, not_reclaimable, not_found, unknown_cursor, period_closed, unauthorized, read_only,
             forbidden, over_limit, needs_approval (by the account's policy or tier, and the key can still be used),
+            declined (by the signer), too_soon and vetoed (a recovery),
             unavailable, overloaded, storage, locked_out, stopped (by a control of the operator).
         key: {type: [string, "null"]}
         error: {type: string, description: For people. Its wording may change}
