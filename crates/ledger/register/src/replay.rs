@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use tally_protocol::{
-    Amendment, Change, Charter, Control, Genesis, Register, SignedAmendment, SignedCharter,
-    SigningKey,
+    Amendment, Change, Charter, Control, Drafted, Genesis, Register, SignedAmendment,
+    SignedCharter, SigningKey,
 };
 
 use crate::Undone;
@@ -98,8 +98,9 @@ impl Remembered {
 
     /// The amendments that give `register` all that it lacks, in order.
     ///
-    /// After a plain loss those are the lost ones themselves. If the register has gone another way
-    /// since, each is signed again to follow it, without the changes that a later one has overruled.
+    /// Replicas may serve between two of them, so none lifts a control that a later one sets again.
+    /// If that changes one, or the register has gone another way since, each is signed again to follow
+    /// it, without the changes that the register has overruled.
     /// One whose charter is [undone](Self::undone) must still count as lost, so its stamp stays unused,
     /// and its other changes get the one beside it.
     pub fn replay(
@@ -134,12 +135,12 @@ impl Remembered {
         };
         let lost = Vec::from_iter(lost.into_iter().filter_map(unblocked));
         let mut register = register.clone();
-        let follow = |lost: &Amendment| {
-            let changes = lost.changes.iter().map(Change::as_order);
+        let follow = |one: &Amendment| {
+            let changes = one.changes.iter().map(Change::as_order);
             let fitted = Amendment {
                 expects: register.revision(),
-                changes: changes.filter(|it| stands(it, lost, &register)).collect(),
-                ..*lost
+                changes: (changes.filter(|it| stands(it, one.drafted, &lost, &register))).collect(),
+                ..*one
             };
             let same = self.settled.iter().find(|it| *it.amendment == fitted);
             let same = same.filter(|it| register.check(it).is_ok()).cloned();
@@ -205,11 +206,13 @@ fn charter_in(genesis: &Genesis, register: &Register) -> Charter {
 
 /// A charter names heights of the lost chain, so a resume first fits it to the new one, and orders
 /// it by itself.
-fn stands(change: &Change, lost: &Amendment, register: &Register) -> bool {
+fn stands(change: &Change, drafted: Drafted, lost: &[Amendment], register: &Register) -> bool {
     if let Change::Charter(charter) = change {
         return register
             .charter()
             .is_some_and(|it| it.serial >= charter.serial);
     }
-    !(register.history().iter()).any(|it| it.overrules(change, lost.drafted))
+    let overrules = |it: &Amendment| it.overrules(change, drafted);
+    let lifts = matches!(change, Change::Control(_)) && !change.restricts(register.controls());
+    !(register.history().iter().any(|it| overrules(it)) || lifts && lost.iter().any(overrules))
 }

@@ -2,7 +2,8 @@
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tally_protocol::{
-    Amendment, Change, Charter, Directive, Drafted, Register, Rule, Rulebook, SealingKey,
+    AccountId, Amendment, Change, Charter, Control, Directive, Drafted, Register, Rule, Rulebook,
+    SealingKey,
     testing::{TestNetwork, key},
 };
 use tally_register::{Remembered, Undone};
@@ -171,4 +172,38 @@ fn a_later_rulebook_overrules_every_lost_one() {
     kept.order(vec![Change::Rulebook(rulebook(2, 2))]);
     assert_eq!(kept.replay(&lost.remembered()), 0);
     assert_eq!(kept.register.rulebook(), Some(&rulebook(2, 2)));
+}
+
+#[test]
+fn no_step_of_a_replay_lifts_what_both_histories_end_by_forbidding() {
+    let network = TestNetwork::default();
+    let genesis = &network.genesis;
+    let account = AccountId::derive(&genesis.network(), &key(9).public());
+    let controls = [
+        [Control::Freeze(account), Control::Unfreeze(account)],
+        [Control::Ceiling(Some(5)), Control::Ceiling(None)],
+        [Control::Ceiling(Some(5)), Control::Ceiling(Some(6))],
+        [true, false].map(Control::RequirePermits),
+    ];
+    for seed in 0..100 {
+        let (mut random, mut lost) = (StdRng::seed_from_u64(seed), History::new(&network));
+        let [forbid, lift] =
+            controls[random.random_range(0..4)].map(|it| vec![Change::Control(it)]);
+        lost.order(forbid.clone());
+        let mut kept = lost.resumed();
+        for _ in 0..random.random_range(1..5) {
+            lost.order(if random.random() { &lift } else { &forbid }.clone());
+        }
+        lost.order(forbid.clone());
+        if random.random() {
+            kept.order(vec![Change::Dismiss("monitor-0".into())]);
+        }
+
+        let remembered = lost.remembered();
+        for amendment in remembered.replay(genesis, &network.authority, &kept.register) {
+            kept.register.amend(genesis, &amendment, 0).unwrap();
+            assert!(kept.register.lists(&forbid[0]), "{seed}");
+        }
+        assert_eq!(kept.replay(&remembered), 0, "{seed}");
+    }
 }
