@@ -99,6 +99,10 @@ async fn the_copy_that_made_a_lost_charter_hands_it_to_nobody_and_can_publish() 
     for command in ["renew dispatcher-1", &issue("prover")] {
         (credential(network.dir(), command).await).fails_with("lost with its block");
     }
+    tally(network.dir(), "backup adopt-store").await.success();
+    (tally(network.dir(), "backup resume").await).fails_with("nothing was done");
+    tally(old.path(), "control show").await.success();
+    assert_ne!(issuer_in(old.path()), new);
     tally(network.dir(), "credential publish").await.success();
     wait_until_an_order_is_missed(&network, false).await;
     tally(old.path(), "control show").await.success();

@@ -90,8 +90,12 @@ fn respond<T>(answer: Result<T>) -> Served<T> {
 #[tonic::async_trait]
 impl restore_server::Restore for Service {
     async fn get_disk(&self, request: Request<GetDiskRequest>) -> Served<Disk> {
-        // A false one changes nothing.
-        _ = adopt_charter(self.0.folder.keyring(), &request.get_ref().charter);
+        // The operator's may have been lost with its block, and a ledger that serves has the true one.
+        let is_operator = Peer::require(&request, &[Role::Operator]).is_ok();
+        if !(is_operator && self.0.shown.borrow().may_serve) {
+            // A false one changes nothing.
+            _ = adopt_charter(self.0.folder.keyring(), &request.get_ref().charter);
+        }
         // A stop shows only once the log is closed, so until then the disk would seem to have none.
         let disk = self.0.describe();
         if self.0.shown.borrow().step == Step::Restarting {
