@@ -134,7 +134,7 @@ class Firm:
     def __init__(self, watch: Stopwatch, way: str, tills: int) -> None:
         self.watch, self.way, self.size = watch, way, f"{3 + tills} roles"
         self.file = f"{way}firm, {self.size}"
-        address = watch.wallet(self.file, "new")["address"]
+        self.address = address = watch.wallet(self.file, "new")["address"]
         watch.wallet("issuer", "pay", address, "1000")
         watch.wallet(self.file, "claim")
         self.supplier = watch.wallet("issuer", "address")["address"]
@@ -184,9 +184,8 @@ def time_a_firms_commands(firm: Firm) -> None:
     run("approve", written(proposed["proposal"]), who="partner")
     as_heir = partial(run, who="heir", phrase=firm.heir["phrase"])
     request = written(as_heir("recover request", kit)["request"])
-    approved = run(
-        "recover approve", request, "--heir", firm.heir["key"], phrase=firm.guardian["phrase"]
-    )
+    known = "--account", firm.address, "--heir", firm.heir["key"]
+    approved = run("recover approve", request, *known, phrase=firm.guardian["phrase"])
     sleep_past(
         as_heir("recover start", kit, written(approved["request"]))["recovery"]["ready_time_ms"]
     )
@@ -216,7 +215,8 @@ def time_a_firms_servers(firm: Firm) -> None:
             post(partner, "approvals", proposal=proposed["proposal"])
         with serving("issuer", firm.heir) as heir:
             request = post(heir, "recoveries/requests", kit=kit)["request"]
-            approved = post(owner, "recoveries/approvals", request=request, heir=firm.heir["key"])
+            known = {"account": firm.address, "heir": firm.heir["key"]}
+            approved = post(owner, "recoveries/approvals", request=request, **known)
             started = post(heir, "recoveries", kit=kit, approved=[approved["request"]])
             sleep_past(started["recovery"]["ready_time_ms"])
             post(heir, "recoveries/completions", kit=kit)
@@ -242,8 +242,9 @@ def time_a_firms_apps(firm: Firm) -> None:
     assert call(partner.approve, proposed.proposal).commit
     partner.release()
     request = call(tally_wallet.request_recovery, network, kit, phrase)
+    known = firm.address, firm.heir["key"]
     approved = call(
-        tally_wallet.approve_recovery, network, request, firm.heir["key"], firm.guardian["phrase"]
+        tally_wallet.approve_recovery, network, request, *known, firm.guardian["phrase"]
     )
     heir = call(
         tally_wallet.Wallet.start_recovery, firm.file + "heir", network, kit, [approved], phrase

@@ -82,7 +82,7 @@ class Recoveries(Policies):
         kit = rule(owner, role("me", "govern", "self"), role("sister", "recover", guardian.key))
         as_heir = partial(heir.final, "recover", stdin=heir.phrase, may_die=False)
         request = self.town.file(as_heir("request", kit)["request"])
-        words = "recover", "approve", request, f"--heir={heir.key}"
+        words = "recover", "approve", request, f"--account={owner.address}", f"--heir={heir.key}"
         approved = self.town.file(guardian.done(*words, stdin=guardian.phrase)["request"])
         began = time.monotonic()
         if (started := as_heir("start", kit, approved)).exit != COMMITTED:

@@ -294,7 +294,7 @@ class Net:
     def join(self, name, kit, phrase):
         return Wallet(self, name, phrase=phrase, make=["join", kit])
 
-    def start_recovery(self, kit, heir, guardian):
+    def start_recovery(self, owner, kit, heir, guardian):
         """`heir` and `guardian` are each a key and its phrase. Gives the heir's wallet."""
 
         def step(who, *words):
@@ -311,7 +311,8 @@ class Net:
                 )["request"]
             )
 
-        approved = step(guardian, "approve", step(heir, "request", kit), "--heir", heir[0])
+        known = "--account", owner.address, "--heir", heir[0]
+        approved = step(guardian, "approve", step(heir, "request", kit), *known)
         return Wallet(
             self, "heir", phrase=heir[1], make=["--give-up", 5, "recover", "start", kit, approved]
         )

@@ -19,7 +19,7 @@ def case(net):
     key, guardian, heir_key = net.member(), net.member(), net.member()
     clerk = net.join("clerk", shop.set_policy(role("clerk", "pay", key[0])), key[1])
     kit = ann.set_policy(role("guardian", "recover", guardian[0]), recovery_delay_seconds=15)
-    heir = net.start_recovery(kit, heir_key, guardian)
+    heir = net.start_recovery(ann, kit, heir_key, guardian)
     stolen = bo.twin("stolen")
     CONTROL or net.snapshot()
     shop.set_policy()

@@ -29,6 +29,9 @@ pub enum Command {
     /// As a guardian, approve a request and print it. It reads the guardian's phrase on standard input.
     Approve {
         request: PathBuf,
+        /// An address of the account that you guard for this person, from your own records.
+        #[arg(long, value_name = "ADDRESS")]
+        account: String,
         /// The new key, as the account's owner has told it to you in person.
         #[arg(long, value_name = "KEY")]
         heir: String,
@@ -67,11 +70,19 @@ pub async fn run(wallet: &WalletArgs, command: Command) -> Result<()> {
         }
         Command::Approve {
             request,
+            account,
             heir,
             network,
         } => {
             let (mut request, network) = (read_document(&request)?, network.read()?);
-            approve_recovery(&network, &mut request, &heir, &read_phrase()?, patience).await?;
+            approve_recovery(
+                &network,
+                &mut request,
+                (&account, &heir),
+                &read_phrase()?,
+                patience,
+            )
+            .await?;
             print_request(wallet, request)
         }
         Command::Start { kit, approved, new } => {

@@ -163,17 +163,23 @@ fn request_recovery(network: &str, kit: &str, phrase: &str) -> Result<String> {
     Ok(wait(wallet::request_recovery(&network, &kit, &heir, patience))?.to_string())
 }
 
-/// Gives the request back with a guardian's approval. `heir` is the `member_key` that the guardian has
-/// from the account's owner in person.
+/// Gives the request back with a guardian's approval. `account` is an address from the guardian's own
+/// records, and `heir` the `member_key` that it has from that account's owner in person.
 #[uniffi::export]
-fn approve_recovery(network: &str, request: &str, heir: &str, phrase: &str) -> Result<String> {
+fn approve_recovery(
+    network: &str,
+    request: &str,
+    account: &str,
+    heir: &str,
+    phrase: &str,
+) -> Result<String> {
     let (network, mut request, guardian) = (client_file(network)?, parse(request)?, seed(phrase)?);
     reseed();
     let patience = types::options(None)?.patience;
     wait(wallet::approve_recovery(
         &network,
         &mut request,
-        heir,
+        (account, heir),
         &guardian,
         patience,
     ))?;

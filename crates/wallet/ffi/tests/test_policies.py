@@ -75,7 +75,7 @@ def approved_request(
     owner.set_policy("policy", Policy(roles=roles, recovery_delay_seconds=delay_seconds))
     kit = owner.kit()
     request = request_recovery(NETWORK, kit, phrase)
-    return kit, approve_recovery(NETWORK, request, member_key(phrase), guardian)
+    return kit, approve_recovery(NETWORK, request, owner.address(), member_key(phrase), guardian)
 
 
 def test_an_owner_vetoes_a_recovery(tmp_path: Path) -> None:

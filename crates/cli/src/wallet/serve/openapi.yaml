@@ -782,9 +782,10 @@ components:
     RecoveryApproval:
       type: object
       additionalProperties: false
-      required: [request, heir]
+      required: [request, account, heir]
       properties:
         request: {type: string}
+        account: {type: string, description: "An address of the account that you guard for this person, from your own records"}
         heir: {type: string, description: "The new key, as the account's owner has told it to you. Never copy it from the request"}
     RecoveryStart:
       type: object

@@ -107,13 +107,15 @@ async fn request(State(api): Shared, Body(GivenKit { kit }): Body<GivenKit>) -> 
 #[serde(deny_unknown_fields)]
 struct Approval {
     request: String,
+    account: String,
     heir: String,
 }
 
 async fn approve(State(api): Shared, Body(given): Body<Approval>) -> JsonResult {
     let (Member { seed, options, .. }, network) = (api.member()?, api.network().await?);
     let mut request = given.request.parse()?;
-    approve_recovery(&network, &mut request, &given.heir, seed, options.patience).await?;
+    let known = (given.account.as_str(), given.heir.as_str());
+    approve_recovery(&network, &mut request, known, seed, options.patience).await?;
     Ok(Json(request_json(&request)))
 }
 

@@ -4,6 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt};
 
 use serde_json::json;
 use tally_kernel::SignerKey;
+use tally_node::Role;
 use tally_protocol::SigningKey;
 
 use super::Town;
@@ -22,7 +23,8 @@ async fn an_heirs_server_starts_again_after_a_veto_and_a_rotation() {
     let kit = fs::read_to_string(town.rule(&owner, policy).await).unwrap();
     let start = async || {
         let request = (heir.ok("POST /v1/recoveries/requests", json!({"kit": kit}))).await;
-        let approval = json!({"request": request["request"], "heir": heirs_key});
+        let approval =
+            json!({"request": request["request"], "account": owner.address, "heir": heirs_key});
         let approved = bank.ok("POST /v1/recoveries/approvals", approval).await;
         let body = json!({"kit": kit, "approved": [approved["request"]]});
         for _ in 0..2 {
@@ -62,6 +64,8 @@ async fn a_member_who_has_rotated_is_told_to_inherit_with_a_new_phrase() {
         "recover",
         "approve",
         &early,
+        "--account",
+        &owner.address,
         "--heir",
         anns.as_str().unwrap(),
     ];
@@ -106,6 +110,8 @@ async fn an_heir_whose_device_has_a_signer_inherits_with_its_phrase() {
         "recover",
         "approve",
         &request,
+        "--account",
+        &owner.address,
         "--heir",
         heirs.as_str().unwrap(),
     ];
@@ -126,4 +132,78 @@ async fn an_heir_whose_device_has_a_signer_inherits_with_its_phrase() {
     };
     let finished = eventually("the delay passes", finish).await;
     assert_eq!(finished["status"], "committed", "{finished}");
+}
+
+#[tokio::test]
+async fn a_guardian_of_two_accounts_approves_only_the_one_that_it_names() {
+    let (town, issuer) = Town::start().await;
+    let (bank, banks) = town.member("bank", &issuer).await;
+    let policy = json!({"roles": [
+        {"name": "me", "power": "govern", "keys": ["self"]},
+        {"name": "bank", "power": "recover", "keys": [banks]},
+    ]});
+    let ann = town.funded(&issuer, "ann", 700).await;
+    let thief = town.funded(&issuer, "thief", 1).await;
+    town.rule(&thief, policy.clone()).await;
+    let anns_kit = town.rule(&ann, policy).await;
+    let (heir, heirs) = town.member("heir", &thief).await;
+    let request = town
+        .with_phrase(&heir, &["recover", "request", &anns_kit])
+        .await;
+    let request = town.keep(&request, "request", "request");
+    let approve = async |account: &str| {
+        let known = ["--account", account, "--heir", heirs.as_str().unwrap()];
+        let approve = [&["recover", "approve", &request], &known[..]].concat();
+        town.with_phrase(&bank, &approve).await
+    };
+    for wrong in [&thief.address, "tally1"] {
+        let refusal = approve(wrong).await;
+        assert_eq!(refusal["code"], "invalid", "{refusal}");
+    }
+    assert!(approve(&ann.address).await["request"].is_string());
+}
+
+#[tokio::test]
+async fn the_repeat_of_a_start_that_was_cut_off_finds_its_own_recovery() {
+    let (town, issuer) = Town::start().await;
+    let owner = town.funded(&issuer, "owner", 700).await;
+    let (heir, heirs) = town.member("heir", &owner).await;
+    let (bank, banks) = town.member("bank", &owner).await;
+    let policy = json!({"roles": [
+        {"name": "me", "power": "govern", "keys": ["self"]},
+        {"name": "bank", "power": "recover", "keys": [banks]},
+    ]});
+    let kit = town.rule(&owner, policy).await;
+    let request = town.with_phrase(&heir, &["recover", "request", &kit]).await;
+    let request = town.keep(&request, "request", "request");
+    let known = [
+        "--account",
+        &owner.address,
+        "--heir",
+        heirs.as_str().unwrap(),
+    ];
+    let approve = [&["recover", "approve", &request], &known[..]].concat();
+    let approved = town.keep(
+        &town.with_phrase(&bank, &approve).await,
+        "request",
+        "approved",
+    );
+
+    let pool = [Role::Scaler, Role::Prover]
+        .map(|it| town.network.nodes_of(it))
+        .concat();
+    pool.iter().for_each(|it| town.network.pause(*it).unwrap());
+    let start = ["recover", "start", &kit, &approved, "--give-up", "600"];
+    let cut_off = town
+        .with_phrase(&heir, &[&start[..], &["--timeout", "5"]].concat())
+        .await;
+    assert!(cut_off["error"].is_string(), "{cut_off}");
+    let end_the_pause = async {
+        // The repeat most likely gives its order in this time. It must succeed in either case.
+        let height = town.network.tip().await.height;
+        town.network.wait_for_height(height + 4).await;
+        pool.iter().for_each(|it| town.network.resume(*it).unwrap());
+    };
+    let (repeat, ()) = tokio::join!(town.with_phrase(&heir, &start), end_the_pause);
+    assert_eq!(repeat["recovery"]["heir"], heirs, "{repeat}");
 }

@@ -235,6 +235,8 @@ async fn guardians_give_an_account_back_after_a_delay_unless_its_owner_vetoes() 
                     "recover",
                     "approve",
                     &request,
+                    "--account",
+                    &phone.address,
                     "--heir",
                     key.as_str().unwrap(),
                 ],

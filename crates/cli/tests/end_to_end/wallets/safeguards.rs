@@ -21,6 +21,8 @@ impl Town {
             "recover",
             "approve",
             &request,
+            "--account",
+            &owner.address,
             "--heir",
             key.as_str().unwrap(),
         ];

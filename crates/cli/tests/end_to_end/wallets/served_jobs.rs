@@ -142,7 +142,8 @@ async fn a_server_inherits_an_account_through_a_guardians_server_unless_it_is_ve
 
     let start = async || {
         let request = heir.ok(requests, kit.clone()).await;
-        let approval = |heir| json!({"request": request["request"], "heir": heir});
+        let approval =
+            |heir| json!({"request": request["request"], "account": lost.address, "heir": heir});
         let approve = "POST /v1/recoveries/approvals";
         assert_eq!(
             bank.refusal_code(approve, approval(&banks_key)).await,

@@ -246,6 +246,8 @@ async fn a_veto_under_a_used_key_is_refused_while_a_recovery_is_pending() {
             "recover",
             "approve",
             &asked,
+            "--account",
+            &owner.address,
             "--heir",
             heirs_key.as_str().unwrap(),
         ];

@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use tally_client::CheckedReader;
 use tally_config::ClientFile;
-use tally_kernel::{Forbidden, Proposal};
+use tally_kernel::{Address, Forbidden, Proposal};
 use tally_protocol::CheckedHeader;
 
 use super::{OpenWallet, Options, connect, key_boxes, live::unreachable};
@@ -57,16 +57,20 @@ pub async fn request_recovery(
         .ok_or_else(unguarded)
 }
 
-/// `heir` is the key that the guardian has heard from the account's owner, and not from the request.
+/// The guardian has `heir` from the account's owner and `address` from its own records, and neither
+/// from the request.
 pub async fn approve_recovery(
     network: &ClientFile,
     request: &mut RecoveryRequest,
-    heir: &str,
+    (address, heir): (&str, &str),
     guardian: &Seed,
     patience: Duration,
 ) -> Result<(), Error> {
     let refuse = |why: &str| Err(Error::Setup(why.to_owned()));
-    if heir.parse() != Ok(tally_kernel::SignerKey::from(request.heir)) {
+    let guarded = Address::parse(&network.keyring.network(), address).map_err(OrderError::from)?;
+    if guarded.account != request.account {
+        return refuse("nothing was approved: the request is for another account");
+    } else if heir.parse() != Ok(tally_kernel::SignerKey::from(request.heir)) {
         return refuse("nothing was approved: the request would give the account to another key");
     }
     let (now_ms, expiry) = (
@@ -132,9 +136,13 @@ impl OpenWallet {
         );
         // The stamp lets it commit once, and a key of its own would stay void after a give-up.
         let order = (Key::random(), Action::Govern(Governance::StartRecovery));
-        self.order_with(Default::default(), evidence, stamp, order)
-            .await?;
-        self.own_recovery().await?.ok_or(Error::Vetoed)
+        let otherwise = match (self.order_with(Default::default(), evidence, stamp, order)).await {
+            Ok(_) => Error::Vetoed,
+            // The order of a call that was cut off may have come first.
+            Err(refusal @ (Error::Refused(_) | Error::Setup(_))) => refusal,
+            Err(error) => return Err(error),
+        };
+        self.own_recovery().await?.ok_or(otherwise)
     }
 
     async fn own_recovery(&self) -> Result<Option<PendingRecovery>, Error> {

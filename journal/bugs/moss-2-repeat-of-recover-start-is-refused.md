@@ -1,0 +1,13 @@
+# moss-2: the repeat of a `recover start` that was cut off said `forbidden`
+
+**Found by** a model that tested the clients and ruled accounts.
+
+**How it showed.** The command was killed while its transaction waited for a proof. Its repeat said "a recovery is pending already", as it would for a rival's, though that recovery was the heir's own.
+
+**Cause.** The reopened file took up its saved order, and the call gave a second. The call then reported the second's refusal.
+
+**Fix.** After a refusal, as after a commit, the answer is the recovery that the account holds for this heir, if it holds one.
+
+**Test.** `the_repeat_of_a_start_that_was_cut_off_finds_its_own_recovery`, which failed with that message before the fix.
+
+**Cost.** One more read of the account after a refusal.
