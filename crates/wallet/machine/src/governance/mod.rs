@@ -148,7 +148,7 @@ pub enum DocumentError {
     #[error("the policy has changed since this was proposed: propose it again")]
     Outdated,
     #[error(
-        "only a payment, a mint, a redemption, a policy, a tier or an upgrade of a ruled account can be proposed"
+        "only a final payment, a mint, a redemption, a policy, a tier or an upgrade of a ruled account can be proposed"
     )]
     NotProposable,
 }

@@ -121,7 +121,8 @@ impl Proposed {
         }
         let (mut payments, mut supply, mut new_policy) = (Vec::new(), Supply::Unchanged, None);
         match &self.action {
-            Action::Pay(payment) => payments.push(Spending {
+            // An approver is shown no window, and the kernel refuses one only if several must agree.
+            Action::Pay(payment) if payment.reclaim_after.is_none() => payments.push(Spending {
                 to: payment.to,
                 amount: payment.amount,
                 memo: &payment.memo,

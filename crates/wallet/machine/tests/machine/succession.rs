@@ -219,6 +219,21 @@ fn a_proposal_stays_ended_when_its_policy_is_set_again() {
 }
 
 #[test]
+fn nobody_approves_a_payment_that_was_made_reclaimable_on_its_way() {
+    let mut world = World::new();
+    let (owner, kit) = world.open_shop();
+    let clerk = world.join(&kit, CLERK);
+    let mut proposed = propose(&world, &clerk);
+    assert!(owner.approve(&kit.network, &mut proposed.clone()).is_ok());
+    proposed.action = Action::Pay(Payment {
+        reclaim_after: Some(0),
+        ..proposed.action.payment().unwrap().clone()
+    });
+    let approved = owner.approve(&kit.network, &mut proposed);
+    assert_eq!(approved, Err(DocumentError::NotProposable));
+}
+
+#[test]
 fn provers_refuse_an_ended_proposal_when_its_policy_is_set_again() {
     let mut world = World::new();
     let (mut partner, old) = end_a_proposal(&mut world);
