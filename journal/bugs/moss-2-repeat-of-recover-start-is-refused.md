@@ -6,8 +6,10 @@
 
 **Cause.** The reopened file took up its saved order, and the call gave a second. The call then reported the second's refusal.
 
-**Fix.** After a refusal, as after a commit, the answer is the recovery that the account holds for this heir, if it holds one.
+**Fix.** The call first sees the saved order through. It gives a new one only if the account then holds no recovery of this heir's.
+
+**Failed attempt.** Looking at the account again after the refusal did not pass the test. The second order is refused as it is built on the first, before that has committed.
 
 **Test.** `the_repeat_of_a_start_that_was_cut_off_finds_its_own_recovery`, which failed with that message before the fix.
 
-**Cost.** One more read of the account after a refusal.
+**Cost.** None.

@@ -125,24 +125,34 @@ impl OpenWallet {
 
     async fn claim_account(&self, request: &RecoveryRequest) -> Result<PendingRecovery, Error> {
         let asked = request.clone();
-        self.with(move |it| Ok(it.wallet.check_is_heir(&asked)?))
-            .await?;
+        let action = || Action::Govern(Governance::StartRecovery);
+        let begun = self.with(move |it| {
+            it.wallet.check_is_heir(&asked)?;
+            let begun = it.wallet.unfinished().find(|it| it.action == action());
+            Ok(begun.map(|it| it.key.clone()))
+        });
+        let start = |key| {
+            let evidence = Evidence::Approvals(request.approvals.clone());
+            self.order_with(
+                Default::default(),
+                evidence,
+                request.stamp(),
+                (key, action()),
+            )
+        };
+        // The order of a call that was cut off comes first, and would have a second one refused.
+        if let Some(key) = begun.await? {
+            match start(key).await {
+                Ok(_) | Err(Error::Failed(..) | Error::Refused(_) | Error::Setup(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         if let Some(pending) = self.own_recovery().await? {
             return Ok(pending);
         }
-        let (stamp, evidence) = (
-            request.stamp(),
-            Evidence::Approvals(request.approvals.clone()),
-        );
         // The stamp lets it commit once, and a key of its own would stay void after a give-up.
-        let order = (Key::random(), Action::Govern(Governance::StartRecovery));
-        let otherwise = match (self.order_with(Default::default(), evidence, stamp, order)).await {
-            Ok(_) => Error::Vetoed,
-            // The order of a call that was cut off may have come first.
-            Err(refusal @ (Error::Refused(_) | Error::Setup(_))) => refusal,
-            Err(error) => return Err(error),
-        };
-        self.own_recovery().await?.ok_or(otherwise)
+        start(Key::random()).await?;
+        self.own_recovery().await?.ok_or(Error::Vetoed)
     }
 
     async fn own_recovery(&self) -> Result<Option<PendingRecovery>, Error> {
