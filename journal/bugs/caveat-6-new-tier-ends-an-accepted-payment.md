@@ -47,8 +47,12 @@ For the gaps, `the_end_of_an_officers_certificates_waits_for_accepted_payments_t
 In an overload the command takes as long as the promised queue. Nobody hears `accepted` meanwhile, nor for 5 s afterwards.
 A revoked officer's certificates count for that long too, and while a gateway does not answer, unless the operator gives `--now`.
 
-## What is still open
+## The same in `tally upgrade`
 
-`tally upgrade` also drops revoked officers from the rulebook, and calls `mend_rulebook` with no pause. The fixer found that by reading, and it shows on real processes.
-An officer was revoked while the gateway was down, so its certificates still counted. A payment under one heard `accepted`, `tally upgrade` ran, and the payment never committed. With a repeat of `credential revoke` in its place, it committed.
-That is the known issue's case. There was no time for a fix, which would put the same pause around the upgrade's calls. `tally up` reaches that function too.
+`tally upgrade` and `tally up` also dropped revoked officers from the rulebook, with no pause. The fixer found that by reading, and it showed on real processes.
+An officer was revoked while the gateway was down, so its certificates still counted. A payment under one heard `accepted`, `tally upgrade` ran, and the payment never committed.
+
+One function both dropped officers and raised the bound on fees owed. The upgrade needs the second at its first step, and that refuses no payment, so they are now apart. All three commands drop officers through one call, which waits.
+The upgrade does that last, and only once 0.5.0 is shut out, since a gateway of that release cannot pause. Until then the certificates count as they did under 0.5.0, and `tally status` says so.
+
+The test is `an_upgrade_that_ends_a_revoked_officers_certificates_waits_for_accepted_payments`.

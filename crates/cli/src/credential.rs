@@ -280,12 +280,7 @@ async fn revoke(
         let (operator, _turn) = folder.open_in_turn()?;
         announce_gateways(&operator).await?;
     }
-    if operator.lists_revoked_officer()? {
-        let why = "the revocation holds, but the officer's certificates still count";
-        (timing.run(&operator, operator.mend_rulebook()).await).context(why)?;
-        println!("Accounts whose certificate a revoked officer issued are now in the base tier.");
-    }
-    Ok(())
+    timing.end_revoked_certificates(&operator).await
 }
 
 async fn check_unregistered(

@@ -49,7 +49,7 @@ pub enum Command {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Timing {
     /// Change the tiers or their officers without waiting for accepted payments, which that may end.
     #[arg(long)]
@@ -71,6 +71,18 @@ impl Timing {
             true => order.await,
             false => operator.between_promises(say, order).await,
         }
+    }
+
+    pub async fn end_revoked_certificates(&self, operator: &Operator) -> Result<()> {
+        if operator.lists_revoked_officer()? {
+            let dropped = self.run(operator, operator.drop_revoked_officers()).await;
+            dropped
+                .context("the rest is done, but a revoked officer's certificates still count")?;
+            println!(
+                "Accounts whose certificate a revoked officer issued are now in the base tier."
+            );
+        }
+        Ok(())
     }
 }
 

@@ -75,6 +75,10 @@ pub async fn run(args: Args) -> Result<()> {
                 crate::upgrade::OLD_PROVERS
             );
         }
+        let timing = crate::tier::Timing::default();
+        if let Err(error) = timing.end_revoked_certificates(cluster.operator()).await {
+            println!("Run `tally upgrade` later: {error:#}");
+        }
         print_guide(&cluster, &args.dir, page.local_addr()?);
         tokio::select! {
             served = tally_page::serve(page, cluster.operator().clone()) => served,

@@ -14,6 +14,8 @@ pub struct Args {
     /// Shut older servers and provers out for good, and let only registered keys prove.
     #[arg(long)]
     finish: bool,
+    #[command(flatten)]
+    timing: crate::tier::Timing,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -46,6 +48,10 @@ pub async fn run(args: Args) -> Result<()> {
     match register.requires_registration() {
         true => println!("This folder is imported, and only registered keys prove."),
         false => println!("This folder is imported. {UNFINISHED}"),
+    }
+    // A gateway of 0.5.0 cannot pause its promises.
+    if register.is_past_release_5() {
+        args.timing.end_revoked_certificates(&operator).await?;
     }
     Ok(())
 }

@@ -242,6 +242,15 @@ async fn new_tiers_wait_for_the_accepted_payments_that_they_would_refuse() {
 
 #[tokio::test]
 async fn the_end_of_an_officers_certificates_waits_for_accepted_payments_too() {
+    ends_certificates_between_promises(&["credential", "revoke", "officer-0"], false).await;
+}
+
+#[tokio::test]
+async fn an_upgrade_that_ends_a_revoked_officers_certificates_waits_for_accepted_payments() {
+    ends_certificates_between_promises(&["upgrade", "--finish"], true).await;
+}
+
+async fn ends_certificates_between_promises(command: &[&str], is_revoked: bool) {
     let network = with_one_slot().await;
     let desk = network.dir().join("desk");
     network.operator().issue_officer(&desk).await.unwrap();
@@ -251,10 +260,13 @@ async fn the_end_of_an_officers_certificates_waits_for_accepted_payments_too() {
         .tally(&["tier", "officers", "--now"])
         .await
         .success();
+    if is_revoked {
+        network.operator().revoke_named("officer-0").await.unwrap();
+    }
     let payments = chain(&network, &mut network.account(), 1).await;
     accept(&network, &payments).await;
-    let revoke = ["credential", "revoke", "officer-0"];
-    network.tally(&revoke).await.success();
+    network.tally(command).await.success();
+    assert!(!network.operator().lists_revoked_officer().unwrap());
     let last = &payments[0].intent;
     let call = outcome_of(last).at_least(network.tip().await.height);
     network.receipt(last, network.gateway(1).ask(call).await.unwrap());

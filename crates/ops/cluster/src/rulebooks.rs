@@ -20,21 +20,32 @@ fn rulebooks(register: &Register) -> impl Iterator<Item = &Rulebook> {
     })
 }
 
-/// The next rulebook, if the one in force lists a revoked officer or doubts fees that may be owed.
-fn mended_rulebook(register: &Register) -> Option<Rulebook> {
+/// The next rulebook, if `change` alters the tiers or the one in force doubts fees that may be owed.
+fn mended_rulebook(register: &Register, change: fn(&mut Tiers, &Register)) -> Option<Rulebook> {
     let in_force = register.rulebook()?;
     let mut tiers = in_force.tiers()?.clone();
-    tiers.officers.retain(|it| !register.is_revoked(it));
+    change(&mut tiers, register);
     let next = in_force.followed_by(tiers, rulebooks(register));
     (next.tiers() != in_force.tiers() || next.owed_bound() > in_force.owed_bound()).then_some(next)
 }
 
 impl Operator {
-    /// A kernel sees only the rulebook, so this brings that in line with the rest of the register.
+    /// Lets accounts owe the fees that any earlier rulebook let them. It refuses no payment.
     pub async fn mend_rulebook(&self) -> Result<()> {
-        if mended_rulebook(&self.cached_register()?).is_some() {
-            let draft =
-                |it: &Register| Ok(Vec::from_iter(mended_rulebook(it).map(Change::Rulebook)));
+        self.mend_rulebook_with(|_, _| {}).await
+    }
+
+    /// A kernel sees only the rulebook, so this takes the revoked officers out of it. That may end
+    /// payments, unless it runs [`between_promises`](Self::between_promises).
+    pub async fn drop_revoked_officers(&self) -> Result<()> {
+        self.mend_rulebook_with(|tiers, it| tiers.officers.retain(|key| !it.is_revoked(key)))
+            .await
+    }
+
+    async fn mend_rulebook_with(&self, change: fn(&mut Tiers, &Register)) -> Result<()> {
+        let next = |it: &Register| mended_rulebook(it, change).map(Change::Rulebook);
+        if next(&self.cached_register()?).is_some() {
+            let draft = |it: &Register| Ok(Vec::from_iter(next(it)));
             self.amend_register("rulebook", draft).await?;
         }
         Ok(())
