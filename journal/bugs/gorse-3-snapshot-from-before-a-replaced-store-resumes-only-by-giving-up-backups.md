@@ -1,4 +1,4 @@
-# gorse-3: a snapshot from before a replaced store resumes only by giving up the backups (open)
+# gorse-3: a snapshot from before a replaced store resumes only by giving up the backups
 
 **Found by** a model that tested the fixes to resumes and the operator's commands. Its report comes first.
 
@@ -16,4 +16,9 @@
 
 ## What became of it
 
-There was no time for a fix. The change that caused it stays, since canal-4 lost payments. [The known issues](../../docs/known-issues.md) lead to its test.
+`adopt-store` now leaves `marks/adopted` in a store that replaces a lost one, and a resume lists the backups of such a store whatever mark a disk has.
+Neither idea above was built. An emptied replica may once have marked a bare mount point, so any mark is too little. Writing the old mark again would tell the snapshot that its old blocks are there, and would miss one from before two replacements.
+
+**Test.** `a_resume_of_snapshots_from_before_a_store_was_replaced_reads_the_new_ones_backups`. The steps above failed before the fix, and resumed after it.
+
+**Cost.** None.

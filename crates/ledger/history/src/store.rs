@@ -57,7 +57,7 @@ pub struct Store {
     place: Place,
     /// The data folder of a running replica that uses it.
     pub(crate) beside: OnceLock<PathBuf>,
-    /// If the notary is in this store, the folder that is empty until that has been founded.
+    /// If the notary is in this store, the folder that has no claim until that has been founded.
     pub(crate) founding: OnceLock<String>,
     pub(crate) mark: Mutex<Option<String>>,
     /// Its own, so that a store that hangs holds none of the replica's threads. Always `Some`.
