@@ -16,7 +16,7 @@
 
 **Wrong guesses.** The report's floor alone leaves the second and third holes. Refusing every reading of another place broke the test of a replica whose settings name a notary that it has never reached.
 
-**What is left.** A former place that cannot be read within 10 s is passed over, since a store is often moved with `mv`. An alarm then asks for it. A snapshot that holds the program of 0.5.0 [believes a retired place](cobalt-4-snapshot-with-0.5.0-believes-a-retired-notary.md), and a replica that is emptied [forgets its former one](cobalt-5-move-by-emptying-every-replica-retires-no-notary.md).
+**What is left.** A former place that cannot be read within 10 s is passed over, since a store is often moved with `mv`. An alarm then asks for it. A snapshot that holds the program of 0.5.0 [believed a retired place](cobalt-4-snapshot-with-0.5.0-believes-a-retired-notary.md), and a replica that was emptied [forgot its former one](cobalt-5-move-by-emptying-every-replica-retires-no-notary.md).
 
 **Test.** `a_rollback_in_the_middle_of_a_move_is_noticed_at_whichever_place_has_the_block`, `in_a_move_the_place_that_has_no_leader_gets_a_tip_every_second_too`, and the recovery machine's `moves.rs`. The seeded search still moves all replicas at once.
 

@@ -1,4 +1,4 @@
-# cobalt-5: a move in which every replica is emptied retires no notary (open)
+# cobalt-5: a move in which every replica is emptied retires no notary (in part)
 
 **Found by** a model that tested the notary and resumes, by reading. It was then shown on real processes.
 
@@ -6,6 +6,20 @@
 
 **Cause.** A replica knows its former notary only from a record in its `data/`. One that is emptied or restored has none, so nobody retires the old place, and the snapshots believe it. Only the emptying was run.
 
-**Fix.** None was tried, for lack of time. `set-store` knows the former place, and could name it in each `node.toml`, or a replica could learn it from its peers. Until then the manual says to delete the old objects.
+**Fix.** The notary remembers who has used it. Each replica that serves writes `chains/used-PLACE-REPLICA`, and a move copies that with the other objects. A replica that finds a note of its own for another place adds that place to its record, retires it as before, and deletes the note in both.
+The notes of a place that no member has used count for everybody, which covers a move by adding and removing replicas.
 
-**Test.** The known issue's case.
+**Options that were not built.**
+
+| Option | Why not |
+|---|---|
+| `set-store` names the former place in `node.toml` | 0.5.0 refuses a field that it does not know, so nobody could go back. It would also name places that were never used, and outlast the move |
+| A replica learns the place from its peers | It cannot tell which of two is the former, and a restore of all has no such peer |
+| One note for each place, whoever used it | Two machines may know one store by different paths, and each would retire the other's |
+
+**Test.** `a_move_in_which_every_replica_is_emptied_retires_the_former_notary` and `a_copy_tells_each_replica_the_place_that_it_has_left_and_when_most_have`. The first case paid twice before the fix, and served nobody after it.
+
+**Cost.** Each replica lists one more folder every 10 s.
+
+**What is still open.** Release 0.5.0 writes no note. If every replica is emptied in the very restart that brings it this release and the new store, nothing that it can read names the old place, and 500 were paid twice again. That is now the known issue's case.
+By reading, the same holds if they are emptied and no object is copied, and for a move that replicas of 0.5.0 make. Only `set-store` knows the place then. It could write a file of its own into each replica's folder, but that helps only an operator who copies one more file, who could as well delete the old objects.

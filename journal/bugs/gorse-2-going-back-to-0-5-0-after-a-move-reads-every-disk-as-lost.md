@@ -1,4 +1,4 @@
-# gorse-2: going back to 0.5.0 after a move of the store reads every disk as lost (open)
+# gorse-2: going back to 0.5.0 after a move of the store reads every disk as lost
 
 **Found by** a model that tested the fixes to resumes and the operator's commands. Its report comes first.
 
@@ -16,4 +16,8 @@
 
 ## What became of it
 
-There was no time for a fix. The change that caused it stays, since a second move could otherwise leave a notary live. [The known issues](../../docs/known-issues.md) lead to its test.
+The list is now `data/notaries`, and `data/recovery` has the form of 0.5.0 again. The file names the first place too, since 0.5.0 overwrites that in the record. It is written before the record and deleted after it, so a kill leaves at worst a place that is retired twice.
+
+**Test.** `a_former_notary_that_is_not_mounted_is_an_alarm_until_it_is_retired_or_gone` now reads the record alone. The steps above failed before the fix, and served after it.
+
+**Cost.** One more small file is written with the record while a former notary is not retired.

@@ -45,7 +45,9 @@ def pays_twice(net, program, empties=False):
     net.start()
     if not within(30, lambda: net.status("gateway-0").get("ready")):
         say(alarms := net.alarms())
-        came_about("the notary has moved" in str(alarms), "the replicas neither serve nor say why")
+        came_about(
+            "only the notary can show" in str(alarms), "the replicas neither serve nor say why"
+        )
         return False, "after the rollback nobody is served"
     again = before.attempt("pay", second.address, 500)
     came_about(again.rc == 0, f"the rollback is served, but: {again.text}")

@@ -367,8 +367,12 @@ impl Recovery {
         self.notarized = self.notarized.max(tip.height);
         self.record.terms.forget_old();
         self.remember_the_notary();
-        if !self.record.notaries().any(|it| *it == self.notary) {
-            self.record.later_notaries.push(self.notary.clone());
+        self.handle_used(self.notary.clone());
+    }
+
+    /// This replica has written to `place`, though it may have had another disk then.
+    pub fn handle_used(&mut self, place: String) {
+        if self.record.add_notary(place) {
             self.save();
         }
     }

@@ -6,6 +6,8 @@
 //! |---|---|---|
 //! | `chains/NUMBER` | At the first start, and by each resume | For good |
 //! | `chains/retired-PLACE` | When a replica has gone on to a notary elsewhere | Until it is adopted again |
+//! | `chains/4294967295` | When most replicas have, so that release 0.5.0 refuses it too | As long, and not in a copy |
+//! | `chains/used-PLACE-REPLICA` | By each replica that serves, and copied along in a move | Until it has retired that place |
 //! | `chains/floor-CHAIN-HEIGHT` | Twice an hour, to say where a listing of the tips may begin | The newest |
 //! | `starts/REPLICA` | Before the first start, by each replica | For good |
 //! | `tips/CHAIN-HEIGHT` | Every second | The newest few |
@@ -31,6 +33,11 @@ const TIPS: &str = "tips";
 const REGISTER: &str = "register";
 const STARTS: &str = "starts";
 const FLOOR: &str = "floor-";
+const USED: &str = "used-";
+/// The number of an empty claim. Release 0.5.0 knows no retirement, but takes this for the newest
+/// claim, and damaged, so none of its starts believes the place. If it serves, it goes on writing
+/// tips, and claims its chain under the next number, which no release reads.
+const BAR: u32 = u32::MAX;
 /// A bucket that keeps versions walks past every deleted name in a listing. So the floor rises in
 /// steps of this many blocks, which is half an hour.
 const FLOOR_STEP: u64 = 1 << 14;
@@ -119,6 +126,15 @@ pub struct Visit {
     pub is_retired: bool,
 }
 
+/// What a replica finds when it [signs in](Notary::sign_in).
+#[derive(Debug, PartialEq, Eq)]
+pub struct Roll {
+    /// The places that these objects were copied from, and that this replica is to retire.
+    pub former: Vec<String>,
+    /// Every majority has a replica that writes here.
+    pub has_most: bool,
+}
+
 struct Claims {
     count: u64,
     /// `None` if it is damaged.
@@ -126,6 +142,24 @@ struct Claims {
     is_retired: bool,
     /// The names of tips that had later ones when they were deleted, newest first.
     floors: Vec<String>,
+    is_barred: bool,
+    /// Each place by its id, with a replica that has used it.
+    uses: Vec<(String, u32)>,
+}
+
+impl Claims {
+    /// Those that replica `me` answers for: its own, and those of a place that no member has used.
+    /// Members may know one place by different names, so none retires another's.
+    fn uses_of(&self, me: u32, members: u32) -> impl Iterator<Item = &(String, u32)> {
+        let is_abandoned = move |place: &str| self.users(place) & members == 0;
+        (self.uses.iter()).filter(move |(place, user)| *user == me || is_abandoned(place))
+    }
+
+    /// As a field of bits.
+    fn users(&self, place: &str) -> u32 {
+        let uses = self.uses.iter().filter(|it| it.0 == place);
+        uses.fold(0, |all, it| all | 1u32.unbounded_shl(it.1))
+    }
 }
 
 #[derive(Clone)]
@@ -183,6 +217,50 @@ impl<S: Objects> Notary<S> {
             self.claim(0, chain)?;
         }
         self.0.delete(&format!("{CHAINS}/{}", self.retirement()))
+    }
+
+    /// Replica `me`, one of the `members`, notes that it uses this place. A move copies the note, so a
+    /// replica that has lost its disk on the way still learns which place it has left.
+    /// `None` if this one is retired: to a replica with outdated settings, the former is the one in use.
+    pub fn sign_in(&self, me: u32, members: u32) -> io::Result<Option<Roll>> {
+        let (here, mut claims) = (id_of(self.0.location()), self.founded_claims()?);
+        if !claims.uses.contains(&(here.clone(), me)) {
+            (self.0).create(&use_name(&here, me), encode(&self.0.location()))?;
+            // Of replicas that arrive at once, one must find the others.
+            claims = self.founded_claims()?;
+        }
+        if claims.is_retired {
+            return Ok(None);
+        }
+        if claims.is_barred {
+            self.forget_claim_past_the_bar()?;
+            self.0.delete(&claim_name(BAR.into()))?;
+        }
+        let mut former = Vec::new();
+        for (place, user) in claims.uses_of(me, members).filter(|it| it.0 != here) {
+            former.extend(self.read::<String>(&use_name(place, *user))?);
+        }
+        let has_most = 2 * (claims.users(&here) & members).count_ones() >= members.count_ones();
+        Ok(Some(Roll { former, has_most }))
+    }
+
+    /// Takes back the notes that would have replica `me` retire `place`.
+    pub fn sign_out(&self, me: u32, members: u32, place: &str) -> io::Result<()> {
+        let (claims, place) = (self.founded_claims()?, id_of(place));
+        (claims.uses_of(me, members).filter(|it| it.0 == place))
+            .try_for_each(|(_, user)| self.0.delete(&use_name(&place, *user)))
+    }
+
+    /// Makes release 0.5.0 refuse a retired place. That release then goes by whatever a peer reads,
+    /// so the new place must [have most](Roll::has_most) of the replicas first.
+    pub fn bar(&self) -> io::Result<()> {
+        self.0.create(&claim_name(BAR.into()), Vec::new())?;
+        self.forget_claim_past_the_bar()
+    }
+
+    /// It would keep release 0.5.0 from claiming a later chain.
+    fn forget_claim_past_the_bar(&self) -> io::Result<()> {
+        self.0.delete(&claim_name(u64::from(BAR) + 1))
     }
 
     /// No start believes this place from now on. A copy of its objects elsewhere is not affected.
@@ -287,24 +365,33 @@ impl<S: Objects> Notary<S> {
 
     fn claims(&self) -> io::Result<Option<Claims>> {
         let names = self.newest_first(CHAINS, None)?;
-        let Some(last) = names.iter().filter_map(|it| it.parse::<u32>().ok()).max() else {
+        let numbers = names.iter().filter_map(|it| it.parse::<u32>().ok());
+        let Some(last) = numbers.clone().filter(|it| *it != BAR).max() else {
             return Ok(None);
         };
+        let claimed = self.read(&claim_name(last.into()))?;
+        // If it has just been unmounted, to mend that claim would found the mount point.
+        if claimed.is_none() && !self.0.list(CHAINS, None)?.contains(&format!("{last:010}")) {
+            return Ok(None);
+        }
+        let uses = names.iter().filter_map(|name| {
+            let (place, user) = name.strip_prefix(USED)?.split_once('-')?;
+            Some((place.to_owned(), user.parse().ok()?))
+        });
         let floors = names.iter().filter_map(|it| it.strip_prefix(FLOOR));
         Ok(Some(Claims {
             floors: floors.map(str::to_owned).collect(),
             count: u64::from(last) + 1,
-            last: self.read(&claim_name(last.into()))?,
+            last: claimed,
             is_retired: names.contains(&self.retirement()),
+            is_barred: numbers.max() == Some(BAR),
+            uses: uses.collect(),
         }))
     }
 
     /// It names the place, since a move copies it along with all the other objects.
     fn retirement(&self) -> String {
-        format!(
-            "retired-{:08x}",
-            crc32fast::hash(self.0.location().as_bytes())
-        )
+        format!("retired-{}", id_of(self.0.location()))
     }
 
     /// A damaged tip counts as never written.
@@ -338,6 +425,14 @@ impl<S: Objects> Notary<S> {
     fn read_sound<T: BorshDeserialize>(&self, name: &str) -> io::Result<T> {
         self.read(name)?.ok_or_else(|| damaged(name))
     }
+}
+
+fn id_of(place: &str) -> String {
+    format!("{:08x}", crc32fast::hash(place.as_bytes()))
+}
+
+fn use_name(place: &str, replica: u32) -> String {
+    format!("{CHAINS}/{USED}{place}-{replica}")
 }
 
 fn claim_name(number: u64) -> String {

@@ -15,8 +15,8 @@ pub struct Record {
     /// move it names the former place until that is retired.
     pub notary: Option<String>,
     pub terms: Terms,
-    /// The places that it has written to since, while that one was not retired. They follow the other
-    /// fields, if there are any.
+    /// The places that it has written to since, while that one was not retired. They are
+    /// [stored apart](Self::encode_notaries), so that release 0.5.0 can read the rest.
     #[borsh(skip)]
     pub later_notaries: Vec<String>,
 }
@@ -68,21 +68,32 @@ pub struct Decision {
 
 impl Record {
     pub fn encode(&self) -> Vec<u8> {
-        match self.later_notaries.is_empty() {
-            true => checked::encode(self),
-            false => checked::encode(&(self, &self.later_notaries)),
-        }
+        checked::encode(self)
     }
 
     /// `None` if the bytes are damaged.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        checked::decode(bytes).or_else(|| {
-            let (rest, later_notaries) = checked::decode(bytes)?;
-            Some(Self {
-                later_notaries,
-                ..rest
-            })
-        })
+        checked::decode(bytes)
+    }
+
+    /// `None` unless there are later ones. It has the first too, which release 0.5.0 overwrites.
+    pub fn encode_notaries(&self) -> Option<Vec<u8>> {
+        let all = Vec::from_iter(self.notaries());
+        (!self.later_notaries.is_empty()).then(|| checked::encode(&all))
+    }
+
+    /// Damaged `bytes` add none, and the notary then [names them](crate::Notary::sign_in).
+    pub fn with_notaries(mut self, bytes: Option<Vec<u8>>) -> Self {
+        let places = bytes.and_then(|it| checked::decode::<Vec<String>>(&it));
+        (places.into_iter().flatten()).for_each(|it| _ = self.add_notary(it));
+        self
+    }
+
+    /// Returns whether it is new.
+    pub(crate) fn add_notary(&mut self, place: String) -> bool {
+        let is_new = !self.notaries().any(|it| *it == place);
+        self.later_notaries.extend(is_new.then_some(place));
+        is_new
     }
 
     pub(crate) fn notaries(&self) -> impl Iterator<Item = &String> {

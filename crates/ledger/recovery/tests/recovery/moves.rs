@@ -6,7 +6,7 @@ use tally_recovery::{
 
 fn start(record: Record, place: &str) -> Recovery {
     let found = Found {
-        record: Record::decode(&record.encode()).unwrap(),
+        record: (Record::decode(&record.encode()).unwrap()).with_notaries(record.encode_notaries()),
         contents: Contents::Blocks,
         has_usable_log: true,
         notary: place.to_owned(),

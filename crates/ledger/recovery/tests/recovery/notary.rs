@@ -1,6 +1,6 @@
 //! The notary's log by itself.
 
-use tally_recovery::{Notary, Tip};
+use tally_recovery::{Notary, Roll, Tip};
 
 use crate::store::Store;
 
@@ -124,6 +124,17 @@ fn a_bare_mount_point_takes_nothing_from_a_replica_that_serves() {
 }
 
 #[test]
+fn a_visit_founds_no_mount_point_that_is_laid_bare_between_two_of_its_calls() {
+    for call in 0..4 {
+        let notary = founded();
+        notary.add_tip(&tip(0, 1)).unwrap();
+        (notary.0.unmounts_at).set(Some(notary.0.calls.get() + call));
+        _ = notary.visit(0);
+        assert!(notary.0.is_unmounted.get() && notary.0.objects.borrow().is_empty());
+    }
+}
+
+#[test]
 fn no_network_begins_beside_the_orders_of_an_earlier_start() {
     let notary = founded();
     notary.begin().unwrap();
@@ -185,4 +196,60 @@ fn replicas_meet_only_in_one_place_and_found_nothing_by_that() {
     notary.0.set_unmounted(false);
     assert_eq!([0, 1, 0, 2, 0].map(meet), [false, false, false, true, true]);
     assert_eq!(notary.head().unwrap(), None);
+}
+
+fn copy_of(notary: &Notary<Store>, location: &str) -> Notary<Store> {
+    Notary(Store {
+        objects: notary.0.objects.clone(),
+        location: location.into(),
+        ..Store::default()
+    })
+}
+
+#[test]
+fn a_copy_tells_each_replica_the_place_that_it_has_left_and_when_most_have() {
+    let old = copy_of(&founded(), "old");
+    (0..3).for_each(|me| assert!(old.sign_in(me, 0b111).unwrap().unwrap().former.is_empty()));
+    let new = copy_of(&old, "new");
+    for (me, has_most) in [(0, false), (1, true)] {
+        let former = vec!["old".to_owned()];
+        assert_eq!(
+            new.sign_in(me, 0b111).unwrap(),
+            Some(Roll { former, has_most })
+        );
+        new.sign_out(me, 0b111, "old").unwrap();
+        assert!(new.sign_in(me, 0b111).unwrap().unwrap().former.is_empty());
+    }
+    // The third may know this very place by that name, until it is removed.
+    assert_eq!(new.sign_in(0, 0b1011).unwrap().unwrap().former, ["old"]);
+    new.sign_out(0, 0b1011, "old").unwrap();
+    assert!(new.sign_in(1, 0b1011).unwrap().unwrap().former.is_empty());
+}
+
+#[test]
+fn only_a_retired_place_keeps_the_claim_that_release_5_cannot_read() {
+    let newest_claim_is_damaged = |notary: &Notary<Store>| {
+        let objects = notary.0.objects.borrow();
+        let number = |name: &str| name.strip_prefix("chains/")?.parse::<u32>().ok();
+        objects
+            .iter()
+            .max_by_key(|it| number(it.0))
+            .unwrap()
+            .1
+            .is_empty()
+    };
+    let old = founded();
+    old.add_tip(&tip(0, 1)).unwrap();
+    let head = old.head().unwrap();
+    old.retire().and_then(|()| old.bar()).unwrap();
+    assert_eq!(old.sign_in(2, 0b111).unwrap(), None);
+    assert_eq!(Some(old.visit(0).unwrap().head), head);
+    assert!(newest_claim_is_damaged(&old));
+    let new = copy_of(&old, "new");
+    old.adopt(0).unwrap();
+    for notary in [new, old] {
+        assert_eq!(notary.head().unwrap(), head);
+        notary.sign_in(2, 0b111).unwrap();
+        assert!(!newest_claim_is_damaged(&notary));
+    }
 }

@@ -14,6 +14,8 @@ pub struct Store {
     /// Those under the mount point, or the real ones while the store `is_unmounted`.
     pub hidden: RefCell<BTreeMap<String, Vec<u8>>>,
     pub is_unmounted: Cell<bool>,
+    /// It is unmounted just before this call.
+    pub unmounts_at: Cell<Option<u64>>,
     /// It says that it has taken each write, and keeps none.
     pub drops_writes: Cell<bool>,
     pub location: String,
@@ -44,6 +46,9 @@ impl Store {
 
     fn call(&self) -> io::Result<()> {
         let number = self.calls.replace(self.calls.get() + 1);
+        if self.unmounts_at.get() == Some(number) {
+            self.set_unmounted(true);
+        }
         match self.fails_from.get() {
             Some(first) if number >= first => Err(io::ErrorKind::TimedOut.into()),
             _ => Ok(()),

@@ -233,7 +233,8 @@ impl World {
             };
         }
         let mut found = Found {
-            record: Record::decode(&disk.record.encode()).unwrap(),
+            record: (Record::decode(&disk.record.encode()).unwrap())
+                .with_notaries(disk.record.encode_notaries()),
             contents: match disk.blocks.is_empty() {
                 true => Contents::Nothing,
                 false if disk.is_damaged => Contents::Damaged,

@@ -20,6 +20,9 @@ pub const REPLACED: &str = "replaced";
 /// An empty file, from when the replica finds that it was rolled back until it serves.
 pub const BEHIND: &str = "behind-the-notary";
 
+/// The part of the record that it has only while a former notary is not retired.
+const NOTARIES: &str = "notaries";
+
 pub fn note_behind(data: &Path, is_behind: bool) -> Result<()> {
     let path = data.join(BEHIND);
     match (is_behind, is_there(&path)?) {
@@ -37,14 +40,25 @@ pub fn read_record(data: &Path) -> Result<Option<Record>> {
     }
     let path = data.join(RECOVERY);
     let read = || io::Result::Ok(read_unless_damaged(&path)?.and_then(|it| Record::decode(&it)));
-    Ok(match read()? {
+    let record = match read()? {
         None if is_there(&path)? => Some(read()?.unwrap_or_default()),
         record => record,
-    })
+    };
+    let notaries = read_unless_damaged(&data.join(NOTARIES))?;
+    Ok(record.map(|it| it.with_notaries(notaries)))
 }
 
+/// A kill on the way leaves at worst a notary that is retired again.
 pub fn save(data: &Path, record: &Record) -> Result<()> {
+    let (path, notaries) = (data.join(NOTARIES), record.encode_notaries());
+    if let Some(notaries) = &notaries {
+        files::write_public(&path, notaries)?;
+    }
     files::write_public(&data.join(RECOVERY), record.encode())?;
+    if notaries.is_none() && is_there(&path)? {
+        fs::remove_file(path)?;
+        sync_folder(data)?;
+    }
     markers::remove(data)
 }
 
@@ -125,7 +139,7 @@ pub fn finish_replacing(data: &Path) -> Result<()> {
         create_folder(&replaced)?;
         for entry in fs::read_dir(data)?.collect::<io::Result<Vec<_>>>()? {
             let name = entry.file_name();
-            if ![REPLACED, RECOVERY, "lost+found"]
+            if ![REPLACED, RECOVERY, NOTARIES, "lost+found"]
                 .iter()
                 .any(|it| name == *it)
             {

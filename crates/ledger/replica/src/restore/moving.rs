@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use anyhow::{Error, Result, ensure};
 use tally_api::pb::{AdoptStoreRequest, AdoptStoreResponse};
 use tally_history::NotaryStore;
-use tally_recovery::{Notary, Recovery};
+use tally_recovery::{Notary, Recovery, Roll};
 
 use super::Restore;
+use crate::links;
 
 impl Restore {
     /// The operator says that the places in the settings are the right ones, whatever they lack.
@@ -46,11 +47,33 @@ impl Restore {
         self: &Arc<Self>,
         is_gone: bool,
     ) -> Result<Option<String>> {
+        let (me, members) = (
+            self.folder.config.index,
+            links::members(&self.folder).bits(),
+        );
+        let roll = self.ask_notary(move |it| it.sign_in(me, members)).await;
+        let Some(Roll { former, has_most }) = roll.map_err(Error::msg)? else {
+            return Ok(None);
+        };
+        (self.tell(|it| former.into_iter().for_each(|place| it.handle_used(place)))).await?;
+        let retire = move |former: &Notary<NotaryStore>| {
+            former.retire()?;
+            if has_most {
+                former.bar()?;
+            }
+            // The next replica's move copies its objects again.
+            former.sign_out(me, members, &former.0.location)
+        };
         let mut failures = BTreeMap::new();
         for place in self.ask(Recovery::former_notaries).await? {
-            match self.ask_former(place.clone(), |it| it.retire()).await {
+            match self.ask_former(place.clone(), retire).await {
                 Err(why) if !is_gone => _ = failures.insert(place, why),
-                _ => self.tell(move |it| it.handle_retired(&place)).await?,
+                _ => {
+                    let left = place.clone();
+                    let signed_out = self.ask_notary(move |it| it.sign_out(me, members, &left));
+                    signed_out.await.map_err(Error::msg)?;
+                    self.tell(move |it| it.handle_retired(&place)).await?;
+                }
             }
         }
         let restore = self.clone();

@@ -185,10 +185,7 @@ impl<'a> Writer<'a> {
             let due = Instant::now() + patience;
             health.retired_until = is_retired.then(|| health.retired_until.unwrap_or(due));
         }
-        // To a replica with outdated settings, the former place is the one in use.
-        if !is_retired {
-            restore.retire_the_former(false).await?;
-        }
+        restore.retire_the_former(false).await?;
         let pruned = restore.ask_notary(move |it| it.prune(&own)).await;
         pruned.map(|()| true).map_err(Error::msg)
     }

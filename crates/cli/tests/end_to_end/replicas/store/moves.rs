@@ -7,7 +7,8 @@ use tally_history::{NotaryStore, Settings};
 use tally_node::{Peer, Role};
 
 use super::{
-    ALL, Replicas, bucket::Bucket, notary_faults::mount, s3::replicas_with_store_at, settings,
+    ALL, Replicas, bucket::Bucket, notary_faults::mount, objects, s3::replicas_with_store_at,
+    settings,
 };
 use crate::{
     harness::{Ran, TALLY, copy_folder, eventually, text, turn},
@@ -85,6 +86,17 @@ async fn a_former_notary_that_is_not_mounted_is_an_alarm_until_it_is_retired_or_
     replicas.edit_store_settings(|it| it["notary"] = text(&third).into());
     replicas.restart_all().await;
     replicas.alarm_with(ALL[0], "the former notary").await;
+    // Release 0.5.0 takes a record with any more bytes for a damaged one.
+    let record = tally_replica::read_record(&replicas.data(ALL[0]))
+        .unwrap()
+        .unwrap();
+    assert_eq!(record.later_notaries, [text(&third)]);
+    let bytes = fs::read(replicas.data(ALL[0]).join("recovery")).unwrap();
+    let alone = tally_recovery::Record::decode(&bytes).unwrap();
+    assert_eq!(
+        (alone.notary, alone.later_notaries),
+        (record.notary, vec![])
+    );
     let forgotten = tally(replicas.dir(), "backup adopt-store --former-is-gone");
     forgotten.await.success();
     replicas.wait_until_no_alarm().await;
@@ -253,4 +265,66 @@ async fn a_move_back_to_a_retired_place_is_an_alarm_from_its_first_step() {
     replicas.adopt_store().await.success();
     wait_until_retired(&second).await;
     replicas.wait_until_no_alarm().await;
+}
+
+#[tokio::test]
+async fn a_move_in_which_every_replica_is_emptied_retires_the_former_notary() {
+    let volume = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| volume.path().join(it));
+    let replicas = Replicas::with_notary_at(&old).await;
+    let first = replicas.notary();
+    for replica in ALL {
+        let has_noted = async || has_chain_object(&old, &format!("-{}", replica.index));
+        eventually("the replica has served from there", has_noted).await;
+    }
+    replicas.kill_all();
+    copy_folder(&old, &new);
+    replicas.restart_all().await;
+    for replica in ALL {
+        replicas.kill(replica);
+        replicas.wipe(replica).unwrap();
+        replicas.name_notary(replica, &new);
+        replicas.start_node(replica);
+        replicas.wait_ready(&ALL).await.unwrap();
+    }
+    wait_until_retired(&first).await;
+    let is_barred = async || has_chain_object(&old, BAR);
+    eventually("release 0.5.0 refuses it too", is_barred).await;
+    replicas.wait_until_no_alarm().await;
+}
+
+/// Release 0.5.0 takes it for the newest claim, and for a damaged one.
+const BAR: &str = "/4294967295";
+
+fn has_chain_object(place: &Path, ending: &str) -> Option<()> {
+    let names = objects(place, "notary/chains");
+    names
+        .iter()
+        .any(|it| text(it).ends_with(ending))
+        .then_some(())
+}
+
+#[tokio::test]
+async fn release_5_is_barred_from_the_former_notary_and_not_from_a_copy_of_it() {
+    let volume = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| volume.path().join(it));
+    let replicas = Replicas::with_notary_at(&old).await;
+    replicas.kill_all();
+    copy_folder(&old, &new);
+    (ALL[..2].iter()).for_each(|it| replicas.name_notary(*it, &new));
+    replicas.restart_all().await;
+    eventually("the old place is barred", async || {
+        has_chain_object(&old, BAR)
+    })
+    .await;
+
+    replicas.kill_all();
+    for object in objects(&old, "notary/chains") {
+        fs::copy(&object, new.join(object.strip_prefix(&old).unwrap())).unwrap();
+    }
+    replicas.name_notary(ALL[2], &new);
+    replicas.restart_all().await;
+    let is_free = async || has_chain_object(&new, BAR).is_none().then_some(());
+    eventually("the new place is not", is_free).await;
+    assert!(has_chain_object(&old, BAR).is_some());
 }
