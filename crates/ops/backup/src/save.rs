@@ -2,6 +2,7 @@
 
 use std::{
     fs, io,
+    ops::Range,
     os::unix::fs::MetadataExt,
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -161,11 +162,14 @@ fn last_block(folder: &NodeFolder, allows_damage: bool) -> Result<Backup> {
         allows_damage || !held.is_empty() || data.join(LOG).exists(),
         "{peer} holds no data to save"
     );
+    let end = held.last().map_or(0, |held| held.end);
+    let is_held =
+        |it: &Range<u64>| (held.iter()).any(|of| of.start <= it.start && it.end <= of.end);
     ensure!(
-        allows_damage || held.iter().all(|held| held.start == 0),
+        allows_damage || blocks.wanted(&(0..end)).iter().all(is_held),
         "{peer} has yet to fetch some old blocks: let it run until it has, or save another replica"
     );
-    let height = held.last().map_or(0, |held| held.end - 1);
+    let height = end.saturating_sub(1);
     let last = with_remote_reads(|| unless_damaged(|| blocks.get(height)))?;
     Ok(Backup {
         chain: last.map_or(0, |block| block.header().restored_ms),

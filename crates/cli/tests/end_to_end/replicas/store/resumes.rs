@@ -101,6 +101,11 @@ async fn blocks_that_were_given_up_stay_so_through_a_rebuild_and_a_restore() {
     replicas.wait_until_no_alarm().await;
     let refused = replicas.only(ALL[1]).block(hole.start).await.unwrap_err();
     assert!(refused.to_string().contains("given it up"), "{refused}");
+
+    replicas.stop_all().await.unwrap();
+    let saved = replicas.dir().join("saved");
+    let store = ["--store", text(&saved)];
+    replicas.backup("save", ALL[1], &store).await.success();
 }
 
 #[tokio::test]
