@@ -1,4 +1,4 @@
-# heron-2: a lost veto of a frozen account is tried only once, and the vetoed heir takes the money (open)
+# heron-2: a lost veto of a frozen account is tried only once, and the vetoed heir takes the money
 
 **Found by** a model that tested the fixes to ruled accounts' records. Its report comes first.
 
@@ -22,4 +22,14 @@ A veto that had expired no longer counted as under way, and each expiry made the
 But a new test failed. It let the veto expire in one `balance`, brought the prover back, and ran `balance` again and again, and the recovery stayed pending. The cause was not traced, so the attempt stayed out.
 A guess is that the loaded veto does not yet count as stopped when a new process hears of the recovery. That commit has the test.
 
-No give-up time was the other option, but a command could then wait for ever on a hung signer. [The known issues](../../docs/known-issues.md) lead to the test.
+No give-up time was the other option, but a command could then wait for ever on a hung signer.
+
+## The fix
+
+That guess was wrong. An expired veto stays among the orders, because its void waits for the thaw. `make_way_for_a_veto` chose the first veto that nobody had cancelled, which was that one, so no later veto was built in the form that passes a freeze. An owner's own second `recover veto` meets the same code.
+
+It now chooses a veto that is waiting or under way. The driver orders a new one whenever an order has expired or was withdrawn and the lost veto is still missing, and wakes one that an earlier run left dormant. Each lives for at least 2 s, so that a give-up time of 0 makes no tight loop.
+
+**Test.** The two tests `a_frozen_accounts_lost_veto_that_expires_is_made_again_by_…` in [safeguards.rs](../../crates/cli/tests/end_to_end/wallets/safeguards.rs). Both failed before the fix. The script that found the bug now finds the product right.
+
+**Cost.** Each expired veto leaves a void to be made after the thaw, and a line in the history. A signer that declines is not asked again until the wallet is next opened.

@@ -1,8 +1,11 @@
 //! A veto, a removed key and a rotation keep a thief out, whatever the operator does meanwhile.
 
 use serde_json::json;
+use tally_node::Role;
+use tally_wallet::{Book, Kind, Status};
 
 use super::{Person, Town};
+use crate::harness::eventually;
 
 impl Town {
     /// Gives the owner a guardian, who starts a recovery. Returns the heir.
@@ -33,6 +36,25 @@ impl Town {
             .await;
         assert_eq!(started["status"], "pending");
         heir
+    }
+
+    /// The owner's veto is lost, the account is frozen, and the only prover is down.
+    async fn with_a_stuck_veto() -> (Self, Person) {
+        let (town, bank) = Self::start_with(|shape, _| shape.provers = 1).await;
+        let owner = town.funded(&bank, "owner", 100).await;
+        town.start_a_recovery(&owner).await;
+        town.back_up().await;
+        owner.json(&["recover", "veto"]).await;
+        town.lose_every_disk().await;
+        let freeze = ["control", "freeze", &owner.address];
+        town.network.tally(&freeze).await.success();
+        town.network.kill(town.network.nodes_of(Role::Prover)[0]);
+        (town, owner)
+    }
+
+    fn start_the_prover(&self) {
+        let prover = self.network.nodes_of(Role::Prover)[0];
+        self.network.start(prover).unwrap();
     }
 }
 
@@ -82,4 +104,34 @@ async fn a_lost_veto_is_made_again_even_on_a_frozen_account() {
     }
     let finish = families[0].0.answer_to_phrase(&["recover", "finish"]).await;
     assert_eq!(finish["code"], "vetoed");
+}
+
+#[tokio::test]
+async fn a_frozen_accounts_lost_veto_that_expires_is_made_again_by_the_next_command() {
+    let (town, owner) = Town::with_a_stuck_veto().await;
+    owner.run(&["--give-up=2", "--timeout=5", "balance"]).await;
+    town.start_the_prover();
+    let is_vetoed = async || {
+        owner.run(&["balance"]).await;
+        (owner.json(&["policy", "show"]).await["recovery"].is_null()).then_some(())
+    };
+    eventually("the recovery is vetoed", is_vetoed).await;
+}
+
+#[tokio::test]
+async fn a_frozen_accounts_lost_veto_that_expires_is_made_again_by_an_open_wallet() {
+    let (town, owner) = Town::with_a_stuck_veto().await;
+    let _watcher = owner.spawn(&["--give-up=5", "watch"]);
+    let count = |status| {
+        let history = Book::open(&owner.file).ok()?.history().ok()?.into_iter();
+        Some((history.filter(|it| it.kind == Kind::Governed && it.status == status)).count())
+    };
+    let has_two = async || {
+        count(Status::Pending).filter(|it| *it >= 2)?;
+        count(Status::Committed)
+    };
+    let before = eventually("a second veto is ordered", has_two).await;
+    town.start_the_prover();
+    let has_vetoed = async || count(Status::Committed).filter(|it| *it > before);
+    eventually("a veto commits", has_vetoed).await;
 }

@@ -7,6 +7,7 @@ use tally_kernel::Actor;
 use super::{
     build::Plan,
     chain::{Attempt, Goal},
+    orders::{Pending, Stage},
     work::Step,
 };
 use crate::{Action, Governance};
@@ -20,7 +21,9 @@ impl Attempt {
 impl Step<'_> {
     /// Drops every attempt, once for each veto, and says whether it did.
     pub fn make_way_for_a_veto(&mut self) -> bool {
-        let mut live = self.work.orders.all().filter(|it| !it.was_stopped());
+        // One that has expired stays among the orders, since its void waits for the thaw.
+        let is_live = |it: &&Pending| matches!(it.stage, Stage::Waiting | Stage::Riding(_));
+        let mut live = self.work.orders.all().filter(is_live);
         let veto = live.find(|it| it.order.action == Action::Govern(Governance::Veto));
         let veto = veto.map(|it| it.order.key.clone());
         drop(live);

@@ -43,11 +43,15 @@ impl Driver {
                     _ => Error::Failed(key.clone(), failure),
                 };
                 self.waiters.end(&key, Err(error));
+                if matches!(failure, Failure::GaveUp | Failure::Withdrawn) {
+                    self.veto_if_lost();
+                }
             }
             Event::Expired { key } => {
                 let void_at = self.wallet.voids_wait_until().unwrap_or(now);
                 self.waiters
                     .expired(now, &key, void_at.saturating_add(self.patience));
+                self.veto_if_lost();
             }
             // A capture, a release or a cancel is an order, and no part of a claim.
             Event::NoteConsumed { note, transaction } if is_captured(&note, &transaction) => {}
@@ -91,7 +95,7 @@ impl Driver {
                 self.waiters.progress();
                 self.soon(|it| _ = it.make_good());
             }
-            Event::RecoveryPending(_) => self.soon(|it| _ = it.veto_again()),
+            Event::RecoveryPending(_) => self.veto_if_lost(),
             Event::NoteFound(held) => self.expecting.note_found(&held),
             Event::LockedOut => return Err(Error::LockedOut),
             Event::TooSlow { .. }
@@ -106,7 +110,7 @@ impl Driver {
     }
 
     /// As a job, so that the wallet is polled after it.
-    pub(super) fn soon(&self, job: fn(&mut Self)) {
+    pub fn soon(&self, job: fn(&mut Self)) {
         _ = self.handles.inputs.send(Input::Run(Box::new(job)));
     }
 
