@@ -1,4 +1,4 @@
-# heron-1: a claim from a receipt stops a ruled account's other devices while the store is down (open)
+# heron-1: a claim from a receipt stops a ruled account's other devices while the store is down
 
 **Found by** a model that tested the fixes to ruled accounts' records. Its report comes first.
 
@@ -16,6 +16,14 @@
 
 **Later.** With a rightly sealed payment it did not show in one run, so it seems to need a note that no mailbox shows.
 
-## What became of it
+## The fix
 
-There was no time for a fix. The change that caused it stays, since birch-7 gave wrong answers. [The known issues](../../docs/known-issues.md) lead to its test.
+The walk no longer waits for dates. It goes past the claim, and puts the note on a saved list, which [a lane of its own](../../crates/wallet/machine/src/machine/dates.rs) dates from the note's block. No false date reaches the file, so birch-7 stays fixed.
+
+birch-7's entry had turned this down, because every reader of the file would have to know of the list. But they all know one such state already: a note that another device has claimed, and that the mailbox has yet to show. They ask `read_up_to`, which now ends at the first undated note. A sync waits for the list, as it does for the mailbox.
+
+Treating `UNAVAILABLE` like a block that is gone was the other option. It would let a thief's date count in any outage of the store.
+
+**Test.** `a_claimed_note_whose_block_is_in_a_store_that_is_down_stops_no_payment_and_gets_its_true_dates` in [annexes.rs](../../crates/wallet/machine/tests/machine/members/annexes.rs), which failed before the fix, and the store's `no_reader_goes_past_a_note_that_waits_for_its_dates`. The script that found the bug now finds the product right.
+
+**Cost.** One more setting in the wallet's file. What begins with a sync, such as `balance`, `claim`, a payout or a rotation, still waits for the store, as it does for an unread note in an old block. A payment under a new key does not, and nor does a veto.

@@ -115,6 +115,7 @@ impl Store {
             Change::Note(held) => saved.notes.push(held),
             Change::NoteLost(position) => saved.notes.retain(|it| it.position != position),
             Change::HoldExpired(_) | Change::Evidence(..) => {}
+            Change::Undated(notes) => saved.undated = notes,
             Change::Cancels(sent) => saved.cancels = sent,
             Change::StartOver | Change::Reread => bail!("P1: a wallet says that blocks were lost"),
         }

@@ -1,8 +1,8 @@
 //! Reads the account, and walks back through the transactions that the wallet has not seen.
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
-use tally_api::{AccountAnswer, Answer, Call, Cause, NotesPage, Refusal, TransactionsPage};
+use tally_api::{AccountAnswer, Answer, Call, Refusal, TransactionsPage};
 use tally_kernel::AccountState;
 use tally_protocol::{AccountLeaf, CheckedHeader, EMPTY_COMMITMENT, Hash};
 
@@ -12,7 +12,6 @@ use super::{
     currency::Currency,
     governing::Governing,
     holds::Party,
-    paths::{block_of, positions},
     rulebook::RulebookReader,
     settle::Opened,
     work::{Step, Work, unsound},
@@ -20,8 +19,6 @@ use super::{
 use crate::Time;
 
 const LOOK_FOR_CAPTURES: Duration = Duration::from_secs(1);
-/// Few enough for one answer on a slow link.
-const NOTES_TO_DATE: usize = 64;
 
 #[derive(Clone, Default)]
 pub(super) struct AccountReader {
@@ -140,8 +137,6 @@ impl Step<'_> {
         // Positions come first, since a later record may name one.
         let call = if let Some(&(block, nonce)) = self.core.progress.unlocated.first() {
             transactions(block.height, nonce)
-        } else if let Some(undated) = self.notes_to_date() {
-            Call::NotePaths(undated)
         } else if let Some(walk) = &self.work.account.walk {
             let read = walk.in_block.last().map(|it| it.intent.nonce());
             transactions(walk.block, read.unwrap_or(self.core.nonce()) + 1)
@@ -164,7 +159,6 @@ impl Step<'_> {
             Call::Transactions {
                 block, from_nonce, ..
             } => (block, from_nonce),
-            Call::NotePaths(_) => return self.date_notes(question, answer.try_into()?),
             _ => return self.account_proved(question, answer.try_into()?),
         };
         let page: TransactionsPage = answer.try_into()?;
@@ -252,27 +246,6 @@ impl Step<'_> {
         self.finish_walk();
     }
 
-    pub fn account_refused(&mut self, question: Question, refusal: &Refusal) {
-        match (&question.call, refusal.cause()) {
-            (Call::NotePaths(_), Cause::NotFound) => self.walk_again(refusal),
-            // Its block may be gone for good, and no member must be able to stop the others by that.
-            (Call::NotePaths(asked), Cause::NotHereYet) if question.failures > 0 => {
-                let found = self
-                    .work
-                    .account
-                    .walk
-                    .iter_mut()
-                    .flat_map(|it| &mut it.found);
-                for opened in found {
-                    let position = opened.claimed.as_ref().map(|it| it.position);
-                    opened.is_undated &= position != asked.first().copied();
-                }
-                self.finish_walk();
-            }
-            _ => self.retry(question, refusal),
-        }
-    }
-
     /// Drops the walk, and reads the account anew after a pause.
     fn walk_again(&mut self, refusal: &Refusal) {
         let reader = &mut self.work.account;
@@ -283,55 +256,10 @@ impl Step<'_> {
         self.retry(question, refusal);
     }
 
-    /// The positions of some notes that a whole walk must have the dates of, before it counts.
-    fn notes_to_date(&self) -> Option<Vec<u64>> {
-        let walk = self.work.account.walk.as_ref();
-        let found = &walk.filter(|it| it.nonce <= self.core.nonce())?.found;
-        let undated = found.iter().filter(|it| it.is_undated);
-        let positions = undated.filter_map(|it| Some(it.claimed.as_ref()?.position));
-        let positions = BTreeSet::from_iter(positions.take(NOTES_TO_DATE));
-        (!positions.is_empty()).then(|| Vec::from_iter(positions))
-    }
-
-    fn date_notes(&mut self, question: &Question, page: NotesPage) -> Result<(), Refusal> {
-        let (tip, genesis) = (
-            self.check_tip(question, page.tip.clone())?,
-            self.headers.genesis(),
-        );
-        let positions = positions(&tip, &page)?;
-        if !matches!(&question.call, Call::NotePaths(asked) if *asked == positions) {
-            return Err(unsound("it lists other notes than were asked for"));
-        }
-        let found = self
-            .work
-            .account
-            .walk
-            .iter_mut()
-            .flat_map(|it| &mut it.found);
-        for opened in found {
-            let Some(held) = &mut opened.claimed else {
-                continue;
-            };
-            let Ok(place) = positions.binary_search(&held.position) else {
-                continue;
-            };
-            let (listed, held) = (&page.notes[place], Arc::make_mut(held));
-            if listed.commitment != held.commitment {
-                return Err(Refusal::new(Cause::NotFound, "the chain has lost a note"));
-            }
-            let block = block_of(&page.blocks, listed)?;
-            (held.height, held.time_ms) = (block.height, block.time_ms);
-            (held.clock_ms, opened.is_undated) = (genesis.clock_at(block), false);
-        }
-        self.finish_walk();
-        Ok(())
-    }
-
     fn finish_walk(&mut self) {
         // The wallet's own receipt may have come meanwhile.
         let known = self.core.nonce();
         if self.core.progress.unlocated.is_empty()
-            && self.notes_to_date().is_none()
             && let Some(walk) = self.work.account.walk.take_if(|it| it.nonce <= known)
             && walk.found.into_iter().rev().all(|it| self.settle(it))
         {

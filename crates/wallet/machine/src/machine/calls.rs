@@ -36,6 +36,8 @@ pub(super) enum Lane {
     Subscription,
     Nullifiers,
     Paths,
+    /// The blocks of notes that were claimed from receipts.
+    Dates,
     Tip,
     Rulebook,
     /// The tip, however low it is: servers say that they are behind, and may have lost blocks.

@@ -292,6 +292,7 @@ impl Step<'_> {
         work.turn.forget_states();
         work.mailbox.read = 0;
         work.mailbox.unread.clear();
+        work.undated.clear();
         work.mailbox.searches.start_again();
         work.read_everything(self.core);
         self.save(Change::StartOver);

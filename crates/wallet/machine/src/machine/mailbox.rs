@@ -344,6 +344,7 @@ impl Step<'_> {
     fn found(&mut self, held: HeldNote) {
         let (held, account) = (Arc::new(held), self.core.keys.account());
         let is_watched = self.work.mailbox.watching && !self.would_come_round(&held.note);
+        self.work.undated.take(held.position);
         let mailbox = &mut self.work.mailbox;
         mailbox.unread.remove(&held.position);
         let due = mailbox.expected.remove(&held.commitment) || mailbox.claiming || is_watched;

@@ -25,6 +25,7 @@ mod chain;
 mod claims;
 mod clock;
 mod currency;
+mod dates;
 mod deferral;
 mod device;
 mod doubts;
@@ -153,6 +154,7 @@ impl Wallet {
             core.notes.insert(genesis, account, held, false);
         }
         let work = wallet.work.insert(Box::default());
+        (saved.undated.into_iter()).for_each(|it| work.undated.add(it));
         work.chain.last_exposed = EARLIER_RUN;
         work.chain.earlier_run = core.progress.exposure;
         if core.progress.rereading {
@@ -218,6 +220,7 @@ impl Wallet {
                 .collect(),
             notes: self.notes().cloned().collect(),
             consumed_ahead: self.core.notes.consumed_ahead().collect(),
+            undated: self.work.iter().flat_map(|it| it.undated.all()).collect(),
         }
     }
 

@@ -231,6 +231,8 @@ pub enum Change {
     Settled(Arc<Settled>),
     Note(Arc<HeldNote>),
     NoteLost(u64),
+    /// Replaces [`Saved::undated`].
+    Undated(Vec<Arc<HeldNote>>),
     /// Nobody consumed the hold at this position before its expiry.
     HoldExpired(u64),
     /// Takes back every `Settled`, `Note`, `NoteLost` and `HoldExpired` so far: the chain has lost blocks.
@@ -253,6 +255,9 @@ pub struct Saved {
     pub notes: Vec<Arc<HeldNote>>,
     /// Positions from the cursor on that the account has consumed.
     pub consumed_ahead: Vec<u64>,
+    /// Consumed notes whose dates are only a member's word, by rising position. Each is still to come
+    /// as a [`Change::Note`].
+    pub undated: Vec<Arc<HeldNote>>,
 }
 
 /// [`Progress`] as a version 1 wallet stored it.

@@ -27,9 +27,7 @@ pub(super) struct Opened {
     pub record: Record,
     first_position: Option<u64>,
     /// The note from a receipt that it consumes, as its record tells.
-    pub claimed: Option<Arc<HeldNote>>,
-    /// Any member could have written the dates in `claimed`, and its block has yet to show them.
-    pub is_undated: bool,
+    claimed: Option<Arc<HeldNote>>,
 }
 
 impl Step<'_> {
@@ -79,7 +77,6 @@ impl Step<'_> {
             entry.is_none_or(|entry| entry.held.commitment != it.commitment)
         });
         Some(Opened {
-            is_undated: claimed.is_some() && record.checked.is_some(),
             claimed: claimed.map(Arc::new),
             intent,
             receipt,
@@ -182,8 +179,10 @@ impl Step<'_> {
         self.core.show_voids_to_tries(&settled, &cancels, clock_ms);
         self.consume_notes(&settled);
         self.forget_stamped_sales(&settled);
-        if let Some(held) = opened.claimed.filter(|_| !opened.is_undated) {
-            self.save(Change::Note(held));
+        match opened.claimed {
+            Some(held) if checked.is_some() => self.work.undated.add(held),
+            Some(held) => self.save(Change::Note(held)),
+            None => {}
         }
         self.narrow_exposure();
         self.save_progress();

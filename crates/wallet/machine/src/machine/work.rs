@@ -13,6 +13,7 @@ use super::{
     calls::{Calls, Lane, Question, millis},
     chain::Chain,
     claims::Contests,
+    dates::Undated,
     deferral::Deferral,
     expiry::Spread,
     losses::Checks,
@@ -36,6 +37,7 @@ pub(super) struct Work {
     pub orders: Orders,
     pub account: AccountReader,
     pub mailbox: Mailbox,
+    pub undated: Undated,
     pub paths: PathCache,
     pub contests: Contests,
     pub turn: Turns,
@@ -59,6 +61,7 @@ impl Work {
             || self.syncing
             || self.account.is_behind()
             || self.mailbox.is_busy()
+            || !self.undated.is_empty()
             || !self.chain.attempts.is_empty()
     }
 
@@ -77,7 +80,8 @@ impl Work {
     }
 
     pub fn next_output(&mut self, core: &mut Core) -> Option<Output> {
-        if let Some(change) = self.saves.pop_front().or_else(|| core.unsaved_cancels()) {
+        let change = self.saves.pop_front().or_else(|| core.unsaved_cancels());
+        if let Some(change) = change.or_else(|| self.undated.unsaved()) {
             return Some(Output::Save(change));
         }
         if std::mem::take(&mut self.progress_changed) {
@@ -122,6 +126,7 @@ impl<'a> Step<'a> {
         self.read_rulebook();
         self.read_account();
         self.read_mailbox();
+        self.ask_for_dates();
         self.finish_sync();
         self.forget_lent_keys();
         self.drop_needless_calls();
@@ -211,6 +216,7 @@ impl<'a> Step<'a> {
             Lane::Page | Lane::Subscription => self.mailbox_answer(question, answer.try_into()?),
             Lane::Nullifiers => self.nullifiers_answer(question, answer.try_into()?),
             Lane::Paths => self.paths_answer(question, answer.try_into()?),
+            Lane::Dates => self.dates_answer(question, answer.try_into()?),
             Lane::Tip => self.check_tip(question, answer.try_into()?).map(drop),
             Lane::Rulebook => self.rulebook_answer(question.id, answer),
             Lane::Probe => self.probe_answer(answer.try_into()?),
@@ -241,7 +247,7 @@ impl<'a> Step<'a> {
                 self.work.checks.add(self.core.progress.notes_block);
                 self.retry(question, &refusal);
             }
-            Lane::Account => self.account_refused(question, &refusal),
+            Lane::Dates => self.dates_refused(question, &refusal),
             _ => self.retry(question, &refusal),
         }
         if refusal.cause() != Cause::PoolFull {
@@ -317,6 +323,7 @@ impl<'a> Step<'a> {
     fn finish_sync(&mut self) {
         let reading = self.work.account.is_behind()
             || self.work.mailbox.is_reading()
+            || !self.work.undated.is_empty()
             || self.work.checks.are_open()
             || self.is_asking(Lane::Nullifiers);
         if reading || !self.is_syncing() {

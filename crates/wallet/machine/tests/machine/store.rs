@@ -17,6 +17,7 @@ pub struct Store {
     /// With their order of arrival.
     orders: BTreeMap<Key, (u64, OpenOrder)>,
     cancels: Vec<SentCancel>,
+    undated: Vec<Arc<HeldNote>>,
     changes: u64,
     notes: BTreeMap<u64, Arc<HeldNote>>,
     consumed: BTreeSet<u64>,
@@ -40,6 +41,7 @@ impl Store {
             succession: saved.succession,
             orders: BTreeMap::new(),
             cancels: saved.cancels,
+            undated: saved.undated,
             changes: 0,
             notes: saved
                 .notes
@@ -79,6 +81,7 @@ impl Store {
                 self.orders.insert(open.order.key.clone(), (place, open));
             }
             Change::Failed(order, _) => _ = self.orders.remove(&order.key),
+            Change::Undated(notes) => self.undated = notes,
             Change::Cancels(sent) => self.cancels = sent,
             Change::Settled(settled) => {
                 for done in &settled.orders {
@@ -119,6 +122,7 @@ impl Store {
             succession: self.succession.clone(),
             orders: orders.into_iter().map(|(_, open)| open).collect(),
             cancels: self.cancels.clone(),
+            undated: self.undated.clone(),
             notes: self.notes.values().cloned().collect(),
             consumed_ahead: self
                 .consumed

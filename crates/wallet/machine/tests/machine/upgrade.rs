@@ -127,6 +127,7 @@ impl Old {
             cancels: Vec::new(),
             notes: Vec::new(),
             consumed_ahead: Vec::new(),
+            undated: Vec::new(),
         };
         Device::new(genesis, Wallet::load(genesis, saved))
     }

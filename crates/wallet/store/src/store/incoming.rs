@@ -1,11 +1,15 @@
 //! The payments that the account has claimed.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use tally_kernel::Address;
 use tally_protocol::{AccountId, Hash};
 
 use super::{Book, history::split_memo_of, requests::Judge, unpack};
 use crate::{Error, HeldNote, hold_id};
+
+pub(super) const UNDATED: &str = "undated notes";
 
 /// A payment that the account has claimed, and that nobody can take back.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -124,9 +128,14 @@ impl Book {
         Ok(rows.collect::<Result<_, _>>()?)
     }
 
-    /// Every note of the mailbox before this position is in the file.
+    pub(super) fn undated_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
+        Ok(self.optional_setting(UNDATED)?.unwrap_or_default())
+    }
+
+    /// Every note before this position is in the file, if the mailbox or a claim's record shows it.
     pub(crate) fn read_up_to(&self) -> Result<u64, Error> {
-        let progress = self.progress()?;
-        Ok(progress.cursor.min(progress.old_cursor))
+        let (progress, undated) = (self.progress()?, self.undated_notes()?);
+        let dated_up_to = undated.first().map_or(u64::MAX, |it| it.position);
+        Ok(progress.cursor.min(progress.old_cursor).min(dated_up_to))
     }
 }

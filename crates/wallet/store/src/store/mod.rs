@@ -250,6 +250,7 @@ impl Store {
             orders: self.book.pending_orders()?,
             cancels: self.book.sent_cancels()?,
             notes: self.book.open_notes()?,
+            undated: self.book.undated_notes()?,
             consumed_ahead: ahead.collect::<Result<_, _>>()?,
             progress,
         })
@@ -321,6 +322,7 @@ impl Store {
                 Change::HoldExpired(position) => {
                     holds::put_end(&db, *position, holds::HoldEnd::Expired)?
                 }
+                Change::Undated(notes) => put(&db, incoming::UNDATED, notes)?,
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }
         }

@@ -99,3 +99,48 @@ fn of_two_requests_that_overlap_under_one_id_only_one_is_kept() {
     let second = command.remember_request(&request("typed", 900));
     assert!(matches!(second, Err(Error::IdReused(_))), "{second:?}");
 }
+
+#[test]
+fn no_reader_goes_past_a_note_that_waits_for_its_dates() {
+    let (dir, network) = (tempfile::tempdir().unwrap(), network());
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
+    let path = dir.path().join("wallet");
+    Store::create(&path, &network, &keys, None).unwrap();
+    let [undated, later] = [3, 5].map(|position| {
+        let note = tally_kernel::Note {
+            recipient: keys.account(),
+            amount: position,
+            serial: [0; 16],
+            memo: String::new(),
+            return_address: None,
+            condition: tally_kernel::Condition::Final,
+        };
+        std::sync::Arc::new(crate::HeldNote {
+            position,
+            height: 1,
+            time_ms: 1,
+            clock_ms: 1,
+            commitment: note.commitment(),
+            note,
+        })
+    });
+    let read = Change::Progress(crate::Progress {
+        cursor: 10,
+        old_cursor: u64::MAX,
+        ..Default::default()
+    });
+    let waits = Change::Undated(vec![undated.clone()]);
+    let mut store = Store::open(&path, None).unwrap();
+    store.apply(&[Change::Note(later), waits, read]).unwrap();
+    drop(store);
+
+    let mut store = Store::open(&path, None).unwrap();
+    assert_eq!(store.book.arrivals(None, 10).unwrap(), []);
+    assert_eq!(
+        store.load().unwrap().undated,
+        std::slice::from_ref(&undated)
+    );
+    let dated = [Change::Note(undated), Change::Undated(Vec::new())];
+    store.apply(&dated).unwrap();
+    assert_eq!(store.book.arrivals(None, 10).unwrap().len(), 2);
+}

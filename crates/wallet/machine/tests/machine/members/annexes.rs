@@ -13,13 +13,13 @@ use tally_kernel::{
     RuledRecord, Sale, SealingSecret,
 };
 use tally_protocol::{SealingKey, VERSION, encode};
-use tally_wallet_machine::{Action, Authorisation, HeldNote, Payment, Period, Schedule};
+use tally_wallet_machine::{Action, Authorisation, Event, HeldNote, Payment, Period, Schedule};
 
 use super::{CUSTOMER, commit, derive, stolen_key};
 use crate::{
     chain::seed,
     policies::{CLERK, GUARDIAN, PARTNER},
-    world::{Device, Fate, World, key},
+    world::{BLOCK, Device, Fate, World, key},
 };
 
 const LIFE_MS: u64 = 5000;
@@ -317,6 +317,35 @@ fn a_claimed_note_whose_block_is_gone_stops_no_device() {
     });
     world.try_pay(&mut owner, "next", 1).unwrap();
     assert_eq!(owner.store.history[&held.position].note, held.note);
+}
+
+#[test]
+fn a_claimed_note_whose_block_is_in_a_store_that_is_down_stops_no_payment_and_gets_its_true_dates()
+{
+    let (mut world, mut owner, held) = redated_sale();
+    for (name, is_silent) in [("first", false), ("second", true)] {
+        owner.network = Box::new(move |call| match call {
+            Call::NotePaths(_) if is_silent => Fate::Swallow,
+            Call::NotePaths(_) => Fate::refuse(Refusal::new(Cause::Unavailable, "no store")),
+            _ => Fate::Deliver,
+        });
+        owner.sync();
+        world.tap(&mut owner, name, world.keys(CUSTOMER).address(), 1);
+        world.run(80, &mut [&mut owner]);
+        assert!(matches!(owner.outcome(name), Some(Ok(_))), "{name}");
+        assert!(!owner.store.history.contains_key(&held.position));
+        owner = owner.restarted();
+    }
+    owner.network = Box::new(|call| match call {
+        Call::NotePaths(_) => Fate::Late(8 * BLOCK),
+        _ => Fate::Deliver,
+    });
+    owner.sync();
+    while owner.count(|it| matches!(it, Event::Synced)) == 0 {
+        world.run(1, &mut [&mut owner]);
+    }
+    assert_eq!(*owner.store.history[&held.position], held);
+    assert!(!owner.restarted().is_busy());
 }
 
 #[test]
