@@ -61,7 +61,7 @@ pub(super) fn broken(saved: &[OpenOrder]) -> BTreeSet<List> {
     for (list, limit) in saved.iter().filter_map(|it| Some((it.list?, it.limit))) {
         let size = sizes.entry(list).or_default();
         *size += 1;
-        if *size > MAX_NOTES || matches!(limit, Limit::Cancelled | Limit::Withdrawn) {
+        if *size > MAX_NOTES || limit.ends_in_a_void() || limit == Limit::Withdrawn {
             broken.insert(list);
         }
     }

@@ -7,7 +7,7 @@ use tally_protocol::{ChainTime, CheckedHeader, Hash, SignedHeader, decode, list_
 use tally_timing::SLOWEST_ANSWER;
 
 use super::{
-    BlockMark, CallId, Change, Core, Event, Limit, Progress,
+    BlockMark, CallId, Change, Core, Event, Progress,
     calls::{Lane, Question},
     chain::Serial,
     clock::to_ms,
@@ -268,7 +268,7 @@ impl Step<'_> {
         self.withdraw_after_loss();
         if !self.core.is_alone {
             // The void that stopped one may be gone.
-            (self.work.orders).owe_voids(|it| it.limit == Limit::Cancelled);
+            (self.work.orders).owe_voids(|it| it.limit.ends_in_a_void());
         }
         let old = mem::take(&mut self.core.progress);
         // A lost transaction no longer stands in the way of its rivals.

@@ -175,7 +175,7 @@ impl Wallet {
         for OpenOrder { order, limit, list } in saved.orders {
             let is_withdrawn =
                 core.progress.rereading || list.is_some_and(|it| broken_lists.contains(&it));
-            let limit = match is_withdrawn && limit != Limit::Cancelled {
+            let limit = match is_withdrawn && !limit.ends_in_a_void() {
                 true => Limit::Withdrawn,
                 false => limit,
             };
@@ -183,6 +183,7 @@ impl Wallet {
                 Limit::Unmeasured => (Stage::Dormant, u64::MAX),
                 Limit::Deadline(deadline_ms) => (Stage::Waiting, deadline_ms),
                 Limit::Cancelled => (Stage::Doomed(Failure::Cancelled), 0),
+                Limit::Voided => (Stage::Doomed(Failure::Voided), 0),
                 Limit::Withdrawn => (Stage::Doomed(Failure::Withdrawn), 0),
             };
             let voiding = match limit {
@@ -197,7 +198,7 @@ impl Wallet {
                 stage,
                 exposure: core.progress.exposure,
                 sent_in: EARLIER_RUN,
-                awaits_own_void: limit == Limit::Cancelled,
+                awaits_own_void: limit.ends_in_a_void(),
                 ..Pending::new(order, core.next_call, voiding)
             });
         }

@@ -148,7 +148,7 @@ impl Pending {
 
     /// Whether a cancel, a void or a withdrawal has decided if its key is to be voided.
     pub fn was_stopped(&self) -> bool {
-        matches!(self.limit, Limit::Cancelled | Limit::Withdrawn)
+        self.limit.ends_in_a_void() || self.limit == Limit::Withdrawn
     }
 
     fn to_open(&self) -> OpenOrder {
@@ -340,10 +340,11 @@ impl Orders {
         Some(result)
     }
 
-    /// Has the store learn that no later run may go on with it. A cancel outranks a withdrawal.
+    /// Has the store learn that no later run may go on with it. A cancel outranks a void, and that a withdrawal.
     pub fn stop(&mut self, key: &Key, limit: Limit) {
         let is_new = self.update(key, |it| {
-            it.limit != Limit::Cancelled && mem::replace(&mut it.limit, limit) != limit
+            let outranks = limit == Limit::Cancelled || !it.limit.ends_in_a_void();
+            outranks && mem::replace(&mut it.limit, limit) != limit
         });
         if is_new == Some(true) {
             self.unsaved.push(key.clone());

@@ -202,10 +202,19 @@ pub enum Limit {
     Unmeasured,
     /// Its give-up time, on the chain clock.
     Deadline(u64),
-    /// It was cancelled, or its key was voided. A later run voids the key before the order fails.
+    /// It was cancelled. A later run voids the key before the order fails.
     Cancelled,
     /// See [`Wallet::withdraw`](super::Wallet::withdraw). A later run drops it, and its key stays good.
     Withdrawn,
+    /// The wallet has read a void of its key, which a loss of blocks may undo. So a later run voids it too.
+    Voided,
+}
+
+impl Limit {
+    /// Whether the order may fail only with a void of its key.
+    pub fn ends_in_a_void(self) -> bool {
+        matches!(self, Self::Cancelled | Self::Voided)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -245,7 +245,7 @@ impl Step<'_> {
             let failure = match voiding {
                 // Its caller looks at the hold again, and says what has become of it.
                 Voiding::Impossible
-                    if cause == Failure::HoldEnded && ended.limit != Limit::Cancelled =>
+                    if cause == Failure::HoldEnded && !ended.limit.ends_in_a_void() =>
                 {
                     Failure::Withdrawn
                 }
@@ -277,7 +277,7 @@ impl Step<'_> {
         }
         (self.work.orders).update(key, |it| it.voiding = Voiding::Needless);
         // A restart would not read this transaction again.
-        self.work.orders.stop(key, Limit::Cancelled);
+        self.work.orders.stop(key, Limit::Voided);
         self.doom(key, Failure::Voided);
     }
 

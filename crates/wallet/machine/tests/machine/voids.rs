@@ -387,3 +387,33 @@ fn a_request_that_two_devices_withdraw_is_voided_once() {
     }
     assert_eq!(back.progress().state.unwrap().nonce, 1);
 }
+
+#[test]
+fn an_order_that_another_device_has_voided_is_not_called_cancelled_after_a_restart() {
+    let mut world = World::new();
+    let (mut phone, mut tablet) = (world.device(0), world.device(0));
+    phone.network = Box::new(|call| match is_attempt(call) {
+        true => Fate::Swallow,
+        false => Fate::Deliver,
+    });
+    world.tap(&mut phone, "rent", world.keys(1).address(), 5);
+    world.run(2, &mut [&mut phone]);
+    tablet.void(&key("rent"), Failure::GaveUp);
+    world.finish(&mut [&mut tablet]);
+
+    // It reads the void, and crashes before the read that would end the order.
+    let mut readings = 0;
+    phone.network = Box::new(move |call| {
+        readings += usize::from(matches!(call, Call::Account(_)));
+        match is_attempt(call) || readings > 1 {
+            true => Fate::Swallow,
+            false => Fate::Deliver,
+        }
+    });
+    phone.sync();
+    world.exchange(&mut phone);
+    assert_eq!(phone.stopped_by(&key("rent")), Some(Failure::Voided));
+    let mut phone = phone.restarted();
+    world.finish(&mut [&mut phone]);
+    assert_eq!(phone.outcome("rent"), Some(Err(Failure::Voided)));
+}

@@ -12,7 +12,7 @@ use super::{
     Cores, SystemClocks,
     driver::{Driver, Input},
 };
-use crate::{Change, Error, Limit, Output, Time};
+use crate::{Change, Error, Output, Time};
 
 /// So many rows take some milliseconds to write, which is worth a thread.
 pub(super) const LONG_WRITE: usize = MAX_NOTES;
@@ -88,7 +88,7 @@ impl Driver {
 }
 
 fn is_cancel(change: &Change) -> bool {
-    matches!(change, Change::Ordered(it) if it.limit == Limit::Cancelled)
+    matches!(change, Change::Ordered(it) if it.limit.ends_in_a_void())
 }
 
 fn rows(change: &Change) -> usize {

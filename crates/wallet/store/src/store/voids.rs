@@ -5,9 +5,7 @@ use std::collections::HashSet;
 use rusqlite::{Connection, params};
 
 use super::{Book, Fate, Store, StoredOrder, write::run};
-use crate::{
-    Action, Error, Failure, Key, Limit, PaymentRequest, SentCancel, Settled, payout::payout_of,
-};
+use crate::{Action, Error, Failure, Key, PaymentRequest, SentCancel, Settled, payout::payout_of};
 
 // A row's `owed`, which is 0 while the ledger has the void that the file needs.
 /// Its void was in a block that may be lost.
@@ -126,7 +124,7 @@ impl Book {
         );
         for key in &settled.voided {
             let is_cancelled =
-                |it| matches!(it, Fate::Pending { limit, .. } if limit == Limit::Cancelled);
+                |it| matches!(it, Fate::Pending { limit, .. } if limit.ends_in_a_void());
             if !settled.own
                 || self.exists(sql, params![key.as_str(), CANCEL])?
                 || self.order(key)?.is_some_and(|it| is_cancelled(it.fate))
