@@ -156,3 +156,10 @@ fn no_payment_waits_for_a_twin_that_has_left() {
         run(seed..seed + 1);
     }
 }
+
+#[test]
+fn a_claim_between_two_turns_puts_off_no_payment() {
+    for seed in [2030, 2031, 2063, 2085] {
+        run(seed..seed + 1);
+    }
+}

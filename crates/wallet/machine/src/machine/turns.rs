@@ -154,8 +154,10 @@ impl Step<'_> {
         let state = self.core.progress.state.expect("it has just been set");
         turn.remember(&state, self.now);
         if is_own {
-            if let Some(next_turn) = turn.pause.as_mut().and_then(|it| it.next_turn.as_mut()) {
-                *next_turn = (*next_turn).max(self.now + PAUSE_ON_TRUST);
+            // What could not wait for its turn does not use it up.
+            let next_turn = turn.pause.as_mut().and_then(|it| it.next_turn.as_mut());
+            if let Some(next_turn) = next_turn.filter(|at| **at <= self.now) {
+                *next_turn = self.now + PAUSE_ON_TRUST;
             }
             return;
         }
