@@ -1,5 +1,5 @@
-"""A stolen till claims a timely payment of a request, and dates it an hour later in its
-annex. A resume gives up the payment's block before the owner's device has read either.
+"""A stolen till claims a timely payment of a request once that has expired, and dates it an hour
+later in its annex. A resume gives up the payment's block before the owner's device has read either.
 With --control the surviving replica has fetched every block, so there is none to give up."""
 
 import asyncio
@@ -20,6 +20,7 @@ from protocol.encoding import uint
 from protocol.pages import proved_page
 
 MARK = "\ufdd0".encode()
+LIFE_S = 20
 
 
 def caller(net):
@@ -49,13 +50,15 @@ async def case(net):
     (file := net.root / "policy").write_text(policy_file(roles))
     thief = MemberClient(caller(net), shop, roles, 1)
     await thief.read(shop("policy", "set", file)["height"])
-    link = shop("request", 70, "--id=order-17", "--expires-in=600")["uri"]
 
     open_hole(net)
+    link = shop("request", 70, "--id=order-17", f"--expires-in={LIFE_S}")["uri"]
+    expired_by = time.time() + LIFE_S + 2
     asked = {"tag": thief.own.mailbox(), "min_height": bank("pay", link)["height"]}
     page = proved_page(thief.caller.genesis, (await thief.caller.call(get_notes=asked)).notes)
     close_hole(net, bank, fetches=CONTROL)
     note, _, block = thief.last_of(page)
+    time.sleep(max(0, expired_by - time.time()))
     await thief.send(redated(note, block.header), page=page)
     time.sleep(3)
     lose_the_others(net)

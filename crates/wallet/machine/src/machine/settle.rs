@@ -180,7 +180,12 @@ impl Step<'_> {
         self.consume_notes(&settled);
         self.forget_stamped_sales(&settled);
         match opened.claimed {
-            Some(held) if checked.is_some() => self.work.undated.add(held),
+            Some(mut held) if checked.is_some() => {
+                // The annex's date stays if the note's block is gone, and the claim came no sooner.
+                Arc::make_mut(&mut held).time_ms =
+                    held.time_ms.min(settled.receipt.header().time_ms);
+                self.work.undated.add(held);
+            }
             Some(held) => self.save(Change::Note(held)),
             None => {}
         }

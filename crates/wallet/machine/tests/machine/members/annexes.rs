@@ -296,8 +296,8 @@ fn run(seed: u64, release: u16, told: &mut BTreeMap<Option<Lie>, usize>) {
 }
 
 /// A shop whose clerk has claimed a note that the owner's device has not seen, with false dates.
-fn redated_sale() -> (World, Device, HeldNote) {
-    let (mut world, rng) = (World::new(), &mut ChaCha8Rng::seed_from_u64(0));
+fn redated_sale(seed: u64) -> (World, Device, HeldNote) {
+    let (mut world, rng) = (World::new(), &mut ChaCha8Rng::seed_from_u64(seed));
     let (owner, kit) = world.open_shop();
     let (mut clerk, mut customer) = (world.join(&kit, CLERK), world.device(CUSTOMER));
     world.pay(&mut customer, "sale", clerk.address(), 5);
@@ -310,7 +310,7 @@ fn redated_sale() -> (World, Device, HeldNote) {
 
 #[test]
 fn a_claimed_note_whose_block_is_gone_stops_no_device() {
-    let (mut world, mut owner, held) = redated_sale();
+    let (mut world, mut owner, held) = redated_sale(0);
     owner.network = Box::new(|call| match call {
         Call::NotePaths(_) => Fate::refuse(Refusal::new(Cause::NotHereYet, "given up")),
         _ => Fate::Deliver,
@@ -320,9 +320,25 @@ fn a_claimed_note_whose_block_is_gone_stops_no_device() {
 }
 
 #[test]
+fn a_claimed_note_whose_block_is_gone_is_dated_no_later_than_its_claim() {
+    for seed in 0..24 {
+        let (mut world, mut owner, held) = redated_sale(seed);
+        let (time_ms, clock_ms) = (world.chain.tip().time_ms, world.chain.tip().clock_ms);
+        owner.network = Box::new(|call| match call {
+            Call::NotePaths(_) => Fate::refuse(Refusal::new(Cause::NotHereYet, "given up")),
+            _ => Fate::Deliver,
+        });
+        world.catch_up(&mut owner);
+        let saved = &owner.store.history[&held.position];
+        assert!(saved.time_ms <= time_ms, "seed {seed}");
+        assert!(saved.clock_ms <= clock_ms, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_claimed_note_whose_block_is_in_a_store_that_is_down_stops_no_payment_and_gets_its_true_dates()
 {
-    let (mut world, mut owner, held) = redated_sale();
+    let (mut world, mut owner, held) = redated_sale(0);
     for (name, is_silent) in [("first", false), ("second", true)] {
         owner.network = Box::new(move |call| match call {
             Call::NotePaths(_) if is_silent => Fate::Swallow,
@@ -350,7 +366,7 @@ fn a_claimed_note_whose_block_is_in_a_store_that_is_down_stops_no_payment_and_ge
 
 #[test]
 fn a_claimed_note_that_is_lost_before_it_is_dated_stops_no_device() {
-    let (mut world, mut owner, held) = redated_sale();
+    let (mut world, mut owner, held) = redated_sale(0);
     owner.network = Box::new(|call| match call {
         Call::NotePaths(_) => Fate::Swallow,
         _ => Fate::Deliver,
