@@ -18,3 +18,5 @@ Both need a lease that the loser renews and the till reads, which is a new call 
 **Test.** `signers::a_busy_till_makes_way_for_an_owner_who_takes_seconds_to_sign`, with vetoes and cancels and signers of 2 to 12 s. Without the fix only its case of 12 s failed. The one with twenty seconds is expected to fail.
 
 **Cost.** One call for each such loss, and eight reads a second while a signer is asked after a lost race. The signer is still asked anew for each attempt.
+
+**A longer pause was weighed again, and not built.** By the code, pauses double from about 1 s and the till keeps the account for as long after each. A signer of 20 s would need about 70 s, and one of 30 s would still miss the default give-up time. A signer that is away would stop the till's claims for a minute.
