@@ -1,4 +1,4 @@
-# caveat-18: a wrongly sealed payment commits, and its payee sees nothing (open)
+# caveat-18: a wrongly sealed payment commits, and its payee sees nothing (open in part)
 
 **Found by** a model that tested the manual's limits and warnings. It is [record-7](record-7-wrongly-sealed-note.md) again, reached with an unchanged wallet.
 
@@ -15,13 +15,29 @@ So to the payer, the prover and the ledger, its id with a wrong key looks exactl
 | The same, with the old form refused by wallets and the kernel | It would work. But every address that was handed out ends, and no wallet of 0.5.0 can pay anybody. An heir has no first owner key to sign with |
 | Call no request `expired` while the mailbox has an unreadable note | Anyone could keep all of a shop's requests open, for 1 each |
 
-Whoever can change a link's key can as well change its account, and keep the money. Here the receipt still brings it to the payee. That did not seem worth every address, and nothing was built.
+Whoever can change a link's key can as well change its account, and keep the money. Here the receipt still brings it to the payee. That did not seem worth every address.
 
-**What could still be done.** The change from `expired` to `paid` is apart from that. A payment that is claimed from its receipt could be judged by the date of that claim, which every device reads, and so be `late`.
-It must not change the verdicts that earlier claims have had, so the claim's record needs a new mark for it.
+**Fix, for the final answer.** The change from `expired` or `withdrawn` to `paid` is apart from that, and is mended. A note that no mailbox can bring takes the date and the chain clock of its claim's block, which every device reads.
+So it is `late` exactly if some device could have called its request ended. Everything that judges a payment already goes by those two values, so no rule of a request or a pair changed.
 
-That was designed, and not built. The mark has room: an empty last part of the record's extension, which 0.5.0 passes over. But it would be only the claiming device's word.
-A stolen till could hold back the claim of a payment that was sealed rightly and in time, and mark it, so that every device called it late. To refuse that, a device must know that the note cannot be opened, and only the note's whole block shows it ([grocer-2](grocer-2-statement-waits-for-a-block.md)).
-And a note to a lost rotation's address opens on some devices and not on others. So it would trade `expired` turning into `paid`, with the money in hand, for devices that disagree. There was no time to find a way round that.
+- The claiming device needs no gateway's word for it. The receipt holds the note as the ledger has it, so the device sees whether it is in its mailbox and opens with its keys.
+- The claim's extension gets a mark, so earlier claims keep their verdicts. The first of its parts is one character short, which 0.5.0 reads as any other. A real 0.5.0 printed such notes whole.
+- A stolen till could mark a payment that was sealed rightly. So a device that holds the note ignores the mark, and a ruled account's other devices save a marked note only once their mailbox has passed its place without showing it.
 
-**Test.** `test_a_wrongly_sealed_note_is_refused_or_reaches_its_payee` is expected to fail. It replaces one that asserted the bug.
+| Considered | Why not |
+|---|---|
+| Marking any note that the mailbox has not shown | A gateway that hid a good note would make it late on one device, and timely on the rest |
+| Writing the claim's date into the extension, with no mark | It is not known until the claim commits, and the request can expire meanwhile |
+| A file that remembers having said `expired` | Devices that had not been asked would say `paid` |
+| An empty last part as the mark | It was built. It takes 5 bytes, so a memo of 100 bytes made the claim pay the account 1, and the longest note needed a shorter key for that |
+| Dating it so without a mark, under `Options.alone` | It was built. The account's other devices then gave the payment another date |
+| Opening the copy that comes with a note's path | It does not show a wrong mailbox |
+
+**Wrong guess.** We first thought that only the note's whole block could refute a false mark. The mailbox does it, as far as it can be trusted for any payment.
+
+**Cost.** A customer who paid a wrong link in time is `late` if the shop claims the receipt after the expiry, and the shop must settle that by hand. The `time_ms` of such a payment is its claim's.
+A claim by 0.5.0, or with `Options.alone`, has no mark, and still turns the answer.
+A device that reads the claim with 0.5.0 still says `paid`. So does one that can open the note after all, because it is to the address of a lost rotation that the claiming device had not found. Those two disagree with the rest for good.
+
+**Test.** `the_receipt_of_a_wrongly_sealed_payment_changes_no_final_answer` on real processes, and in virtual time `a_note_that_no_mailbox_shows_is_dated_by_its_claim_on_every_device` and `a_members_word_that_a_note_is_undelivered_counts_only_if_the_mailbox_bears_it_out`.
+For the part that is open, `test_a_wrongly_sealed_note_is_refused_or_reaches_its_payee` is expected to fail.

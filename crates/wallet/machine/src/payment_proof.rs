@@ -70,7 +70,8 @@ pub struct ProvedPayment {
     /// Among the transaction's outputs.
     index: usize,
     first_output: Hash,
-    output: Output,
+    /// The note as the ledger has it.
+    pub output: Output,
     is_version_1: bool,
 }
 

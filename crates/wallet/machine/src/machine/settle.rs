@@ -7,7 +7,7 @@ use tally_kernel::{AccountState, Condition, Note};
 use tally_protocol::{CheckedReceipt, Intent};
 
 use super::{
-    BlockMark, Change, Done, Event, HeldNote, Settled,
+    BlockMark, Change, Done, Event, HeldNote, Settled, UndatedNote,
     chain::Serial,
     orders::Pending,
     work::{Step, unsound},
@@ -177,14 +177,22 @@ impl Step<'_> {
             self.work.withdraw(self.core, &key);
         }
         self.core.show_voids_to_tries(&settled, &cancels, clock_ms);
-        self.consume_notes(&settled);
+        let is_undelivered = (opened.record.extension).is_some_and(|it| it.is_undelivered_note());
+        self.consume_notes(&settled, is_undelivered);
         self.forget_stamped_sales(&settled);
-        match opened.claimed {
+        let claimed = opened.claimed.map(|held| match is_undelivered {
+            true => self.dated_by_claim(&held, &settled),
+            false => held,
+        });
+        match claimed {
             Some(mut held) if checked.is_some() => {
                 // The annex's date stays if the note's block is gone, and the claim came no sooner.
                 Arc::make_mut(&mut held).time_ms =
                     held.time_ms.min(settled.receipt.header().time_ms);
-                self.work.undated.add(held);
+                self.work.undated.add(UndatedNote {
+                    held,
+                    is_undelivered,
+                });
             }
             Some(held) => self.save(Change::Note(held)),
             None => {}
@@ -232,12 +240,25 @@ impl Step<'_> {
         }
     }
 
-    fn consume_notes(&mut self, settled: &Arc<Settled>) {
+    /// Until its claim, no device could know of the note, and any may have called its request expired.
+    fn dated_by_claim(&self, held: &HeldNote, claim: &Settled) -> Arc<HeldNote> {
+        let block = claim.receipt.header();
+        Arc::new(HeldNote {
+            time_ms: block.time_ms,
+            clock_ms: self.genesis().clock_at(block),
+            ..held.clone()
+        })
+    }
+
+    fn consume_notes(&mut self, settled: &Arc<Settled>, is_called_undelivered: bool) {
         for &position in &settled.consumed {
             if position >= self.core.progress.cursor {
                 self.core.notes.consume_ahead(position);
             }
-            if let Some(entry) = self.core.notes.remove(position) {
+            if let Some(mut entry) = self.core.notes.remove(position) {
+                if is_called_undelivered && self.is_undelivered(&entry) {
+                    entry.held = self.dated_by_claim(&entry.held, settled);
+                }
                 if entry.is_from_receipt {
                     self.save(Change::Note(entry.held.clone()));
                 }
