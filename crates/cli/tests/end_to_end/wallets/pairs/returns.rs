@@ -68,7 +68,12 @@ async fn a_later_expiry_outlasts_a_kill_of_both_servers_and_either_leading_on_a_
         let backup = fs::read(file).unwrap();
         drop(reader);
 
-        servers[0].link(order(900)).await;
+        // It is refused while a heartbeat is late.
+        let extend = async || servers[0].ask("POST /v1/requests", order(900)).await.0;
+        eventually("it is extended", async || {
+            (extend().await == 200).then_some(())
+        })
+        .await;
         futures::future::join_all(servers.map(Server::kill)).await;
         fs::write(file, backup).unwrap();
         let old = Server::of(pair.spawn(index)).await;
