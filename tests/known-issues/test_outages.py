@@ -1,4 +1,4 @@
-"""A case that release 0.4.0 fails, and that the chain clock's leaps have closed."""
+"""Restarts of every replica's machine with a wrong date, which earlier releases fail."""
 
 import asyncio
 import struct
@@ -25,6 +25,12 @@ def boot(net: Network) -> None:
     net.start().ready()
 
 
+def build_preload(net: Network) -> None:
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", net.scratch / "preload.so", PRELOAD], check=True
+    )
+
+
 def set_date(net: Network, replica: str, ahead_s: int) -> None:
     (date := net.scratch / f"{replica}.date").touch()
     with date.open("r+b") as mapped:
@@ -32,9 +38,7 @@ def set_date(net: Network, replica: str, ahead_s: int) -> None:
 
 
 async def test_a_power_cut_that_loses_the_clocks_notes_extends_no_deadline(net: Network) -> None:
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", net.scratch / "preload.so", PRELOAD], check=True
-    )
+    build_preload(net)
     replicas = net.init().all("replica")
     for replica in replicas:
         set_date(net, replica, 0)
@@ -52,3 +56,27 @@ async def test_a_power_cut_that_loses_the_clocks_notes_extends_no_deadline(net: 
     while (after := await caller.tip()).height <= restarted:
         await asyncio.sleep(0.1)
     assert after.clock_ms - before.clock_ms >= OUTAGE_S * 1000
+
+
+async def test_one_date_that_jumps_in_a_power_cut_does_not_make_the_clock_leap(
+    net: Network,
+) -> None:
+    """No two dates are the same, so whoever leads next disagrees with the last block's."""
+    build_preload(net)
+    replicas = net.init().all("replica")
+    for number, replica in enumerate(replicas):
+        set_date(net, replica, 10 * number)
+    boot(net)
+    caller = Caller(net)
+    # By then the gateways have followed the clock, and a leap waits for their word.
+    while (before := await caller.tip()).height < 100:
+        await asyncio.sleep(0.1)
+    until(lambda: all((net.folder / it / "chain-clock").exists() for it in replicas))
+    leaders = until(lambda: [it for it in replicas if net.status(it).get("leader")])
+    net.kill(*replicas)
+    set_date(net, leaders[0], LEADER_IS_AHEAD_S)
+    boot(net)
+    restarted = max(net.status(it)["height"] for it in replicas)
+    while (after := await caller.tip()).height <= restarted:
+        await asyncio.sleep(0.1)
+    assert after.clock_ms >> 40 == before.clock_ms >> 40

@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 use tally_files::read_unless_damaged;
 use tally_node::{NodeFolder, files};
 use tally_protocol::encode;
-use tally_timing::HICCUP;
+use tally_timing::{HICCUP, unix_ms};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
@@ -22,8 +22,14 @@ const RENEWED_AFTER_MS: u64 = Duration::from_secs(10).as_millis() as u64;
 /// Call it before the log is opened. A note that is missing or damaged counts as none.
 pub fn recall_clock(folder: &NodeFolder, driver: &Driver) -> io::Result<()> {
     let bytes = read_unless_damaged(&folder.path().join(FILE))?;
-    if let Some(reckoning) = bytes.and_then(|it| parse(&it, folder)?.reckon(uptime())) {
+    let Some((note, date_ms)) = bytes.and_then(|it| parse(&it, folder)) else {
+        return Ok(());
+    };
+    if let Some(reckoning) = note.reckon(uptime()) {
         driver.tell(|machine, now| machine.handle_reckoning(now, reckoning));
+    }
+    if let Some(date_ms) = date_ms {
+        driver.tell(|machine, _| machine.handle_dated_note(note, date_ms));
     }
     Ok(())
 }
@@ -38,7 +44,8 @@ pub async fn note_clock(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
         if let Some(reckoning) = reckoning.filter(|it| it.now_ms >= due_ms) {
             due_ms = reckoning.now_ms + RENEWED_AFTER_MS;
             let (folder, note) = (folder.clone(), ClockNote::new(reckoning, uptime()));
-            if let Err(error) = spawn_blocking(move || write(&folder, note)).await? {
+            let date_ms = unix_ms();
+            if let Err(error) = spawn_blocking(move || write(&folder, note, date_ms)).await? {
                 tracing::debug!(%error, "cannot note the chain clock");
             }
         }
@@ -47,7 +54,8 @@ pub async fn note_clock(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
 }
 
 /// In place, since the file may be a link to a volume.
-fn write(folder: &NodeFolder, note: ClockNote) -> io::Result<()> {
+fn write(folder: &NodeFolder, note: ClockNote, date_ms: u64) -> io::Result<()> {
+    let note = (note.since_ms, note.chain_ms, date_ms, note.uptime);
     let bytes = files::with_checksum(encode(&(folder.genesis().network(), note)));
     let mut options = fs::File::options();
     let options = options.write(true).create(true).truncate(false);
@@ -57,21 +65,24 @@ fn write(folder: &NodeFolder, note: ClockNote) -> io::Result<()> {
     file.sync_data()
 }
 
-fn parse(bytes: &[u8], folder: &NodeFolder) -> Option<ClockNote> {
+/// With the machine's date, unless release 0.5.0 wrote it.
+fn parse(bytes: &[u8], folder: &NodeFolder) -> Option<(ClockNote, Option<u64>)> {
     // A volume may have served another network.
     let network = encode(&folder.genesis().network());
     let note = files::checked(bytes)?.strip_prefix(&network[..])?;
-    borsh::from_slice(note).ok().or_else(|| parse_dated(note))
+    let undated = borsh::from_slice(note).ok().map(|it| (it, None));
+    undated.or_else(|| parse_dated(note))
 }
 
-/// The note of release 0.4.0, which has dates in it.
-fn parse_dated(mut bytes: &[u8]) -> Option<ClockNote> {
-    let (since_ms, chain_ms, _date_ms, uptime) = <(_, _, u64, _)>::deserialize(&mut bytes).ok()?;
-    Some(ClockNote {
+/// Release 0.4.0 put more after these fields.
+fn parse_dated(mut bytes: &[u8]) -> Option<(ClockNote, Option<u64>)> {
+    let (since_ms, chain_ms, date_ms, uptime) = <(_, _, u64, _)>::deserialize(&mut bytes).ok()?;
+    let note = ClockNote {
         since_ms,
         chain_ms,
         uptime,
-    })
+    };
+    Some((note, Some(date_ms)))
 }
 
 fn uptime() -> Uptime {

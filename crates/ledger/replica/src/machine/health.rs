@@ -9,8 +9,8 @@ use tally_timing::{HICCUP, READING_LIFE, SLOWEST_ANSWER};
 use super::{Output, Permit, Replica};
 use crate::{
     rules::{
-        Behind, Callers, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, Reading, STALLED_AFTER,
-        Slowness, Stall,
+        Behind, Callers, ClockNote, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, Reading,
+        STALLED_AFTER, Slowness, Stall,
     },
     wire::{ProgressResponse, Reckoning},
 };
@@ -129,6 +129,8 @@ impl Replica {
                 true => self.health.callers.own(now),
                 false => Vec::new(),
             },
+            dated_clock: (self.health.clocks.dated(date_ms))
+                .filter(|_| self.timeline.needs_outage()),
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
             distance_us: own.distance.as_micros() as u64,
             resting: own.is_resting,
@@ -144,6 +146,11 @@ impl Replica {
     /// What the chain clock reads now, by this replica's note from before its start.
     pub fn handle_reckoning(&mut self, now: Duration, reckoning: Reckoning) {
         self.health.clocks.handle_reckoning(now, reckoning);
+    }
+
+    /// That note, with the date that this machine had then.
+    pub fn handle_dated_note(&mut self, note: ClockNote, date_ms: u64) {
+        self.health.clocks.handle_dated_note(note, date_ms);
     }
 
     /// What to note for the next start, once this process has followed the chain clock.
@@ -172,6 +179,7 @@ impl Replica {
         let reading = Reading {
             date_ms: answer.clock_ms,
             reckoning: answer.chain_clock,
+            dated: answer.dated_clock,
             height: answer.signed.map(|_| answer.attested),
         };
         (health.clocks).handle_reading(now, peer, asked_at, reading);

@@ -112,7 +112,7 @@ impl Replica {
         }
     }
 
-    /// A gateway has called the roster, and says how long ago its newest block came.
+    /// A gateway has called the roster, and says how old its newest block is.
     pub fn handle_call(&mut self, now: Duration, gateway: u32, block: Option<LastBlock>) {
         self.health.callers.handle_call(now, gateway, block);
     }
@@ -147,9 +147,9 @@ impl Replica {
         if lead.is_recalling || !knows_its_closes || now < lead.resume_at {
             return;
         }
-        let (last, callers) = (self.timeline.last(), &self.health.callers);
-        let outage = (self.health.clocks.outage(now, last, lead.elected_at)).map(|it| match it {
-            Outage::Unmeasured => callers.outage(now, date_ms, last),
+        let (last, clocks) = (self.timeline.last(), &self.health.clocks);
+        let outage = (clocks.outage(now, last, lead.elected_at)).map(|it| match it {
+            Outage::Unmeasured => self.health.callers.outage(now, date_ms, last, clocks),
             measured => measured,
         });
         let must_leap = self.timeline.needs_outage() && outage == Some(Outage::Unmeasured);
@@ -171,7 +171,7 @@ impl Replica {
         let is_waived = self.has_operators_order
             && (self.health.permit.hold.is_some() || self.lead.is_overdue(now));
         // No gateway promises in a ledger's first blocks.
-        self.health.callers.are_awaited(now)
+        self.health.callers.are_awaited(now, &self.health.clocks)
             && self.timeline.height() > LIFETIME_BLOCKS
             && !is_waived
     }

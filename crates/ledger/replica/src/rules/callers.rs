@@ -12,7 +12,7 @@ use tally_api::pb::LastBlock;
 use tally_protocol::Header;
 use tally_timing::{RESTART, STALL};
 
-use super::Outage;
+use super::{Clocks, Outage};
 use crate::wire::{GatewayCall, Reckoning};
 
 /// A block takes less to reach a gateway, and two dates that are kept right differ by less.
@@ -65,20 +65,25 @@ impl Callers {
     }
 
     /// A gateway may be a thief's, and a date may be wrong. So an outage counts only if both give its length.
-    pub fn outage(&self, now: Duration, date_ms: u64, last: &Header) -> Outage {
+    /// The leader's date and the `last` block's are each one machine's, so most replicas' dates will do instead.
+    pub fn outage(&self, now: Duration, date_ms: u64, last: &Header, clocks: &Clocks) -> Outage {
         let by_date = date_ms.checked_sub(last.time_ms).map(Duration::from_millis);
-        let agrees = |count: &Reckoning| match (Outage::since(last.clock(), [*count]), by_date) {
-            (Outage::Measured(length), Some(by_date)) => length.abs_diff(by_date) <= SAME_OUTAGE,
-            _ => false,
+        let length_by = |it: Reckoning| it.measure(last.clock());
+        let agrees = |count: &Reckoning| {
+            let fits = |by_date: Option<Duration>| {
+                (length_by(*count).zip(by_date)).is_some_and(|(a, b)| a.abs_diff(b) <= SAME_OUTAGE)
+            };
+            fits(by_date) || clocks.most_dates(now, date_ms, |it| fits(length_by(it)))
         };
         let counts = (self.counts.values().flatten()).map(|(it, at)| it.after(now - *at));
         Outage::since(last.clock(), counts.filter(agrees))
     }
 
-    /// Whether one that has not called yet is still waited for.
-    pub fn are_awaited(&self, now: Duration) -> bool {
+    /// Whether one that has not called yet is still waited for, or a replica whose date may confirm a count.
+    pub fn are_awaited(&self, now: Duration, clocks: &Clocks) -> bool {
         let has_called = |gateway: &u32| self.counts.keys().any(|(it, _)| it == gateway);
+        let lacks_a_date = self.counts.values().any(Option::is_some) && !clocks.are_all_heard(now);
         (self.first_call).is_none_or(|at| now < at + WAIT_FOR_THE_REST)
-            && !self.expected.iter().all(has_called)
+            && (lacks_a_date || !self.expected.iter().all(has_called))
     }
 }

@@ -9,7 +9,7 @@ use tally_consensus::ReplicaSet;
 use tally_protocol::{CLOCK_TOLERANCE_MS, Header, LIFETIME_BLOCKS};
 use tally_timing::{READING_LIFE, SLOWEST_ANSWER, STALL};
 
-use super::Outage;
+use super::{ClockNote, Outage};
 use crate::wire::Reckoning;
 
 /// An older reading may be of a clock that has been put right since.
@@ -22,6 +22,8 @@ const WAIT_FOR_FIRST_LEADER: Duration = STALL.saturating_add(SLOWEST_ANSWER);
 pub struct Reading {
     pub date_ms: u64,
     pub reckoning: Option<Reckoning>,
+    /// See [`Clocks::dated`].
+    pub dated: Option<Reckoning>,
     /// It had applied this block. `None` while it is starting, and so has closed none that was served.
     pub height: Option<u64>,
 }
@@ -34,6 +36,8 @@ pub struct Clocks {
     readings: BTreeMap<u32, (Reading, [Duration; 2])>,
     /// From this replica's note, as of some time after its start.
     recalled: Option<(Reckoning, Duration)>,
+    /// That note, and this machine's date when it was made.
+    dated_note: Option<(ClockNote, u64)>,
 }
 
 impl Clocks {
@@ -47,6 +51,10 @@ impl Clocks {
         self.recalled = Some((reckoning, now));
     }
 
+    pub fn handle_dated_note(&mut self, note: ClockNote, date_ms: u64) {
+        self.dated_note = Some((note, date_ms));
+    }
+
     pub fn handle_reading(&mut self, now: Duration, peer: u32, asked_at: Duration, said: Reading) {
         self.readings.insert(peer, (said, [asked_at, now]));
     }
@@ -54,6 +62,24 @@ impl Clocks {
     /// By the note from before the start.
     pub fn recalled(&self, now: Duration) -> Option<Reckoning> {
         (self.recalled).map(|(reckoning, at)| reckoning.after(now - at))
+    }
+
+    /// By that note and this machine's date, so a date that is as wrong as it was then does no harm.
+    pub fn dated(&self, date_ms: u64) -> Option<Reckoning> {
+        let (note, then_ms) = self.dated_note?;
+        note.reckon_by_dates(then_ms, date_ms)
+    }
+
+    /// Whether the dates of a majority have each moved by as much as `fits` the outage.
+    pub fn most_dates(&self, now: Duration, own_ms: u64, fits: impl Fn(Reckoning) -> bool) -> bool {
+        let peers = (self.recent(now))
+            .filter_map(|(it, [_, came_at])| Some(it.dated?.after(now - came_at)));
+        let dated = peers.chain(self.dated(own_ms));
+        dated.filter(|it| fits(*it)).count() >= self.majority.max(1)
+    }
+
+    pub fn are_all_heard(&self, now: Duration) -> bool {
+        self.recent(now).count() + 1 >= self.members
     }
 
     /// The date for the block after one dated `tip_ms`.

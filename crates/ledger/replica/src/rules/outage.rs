@@ -49,6 +49,15 @@ impl ClockNote {
             is_by_date: false,
         })
     }
+
+    /// By the machine's dates at the note and now. That is no measure, but it can confirm a gateway's.
+    pub(super) fn reckon_by_dates(&self, then_ms: u64, now_ms: u64) -> Option<Reckoning> {
+        Some(Reckoning {
+            since_ms: self.since_ms,
+            now_ms: self.chain_ms.saturating_add(now_ms.checked_sub(then_ms)?),
+            is_by_date: false,
+        })
+    }
 }
 
 impl Reckoning {
@@ -59,7 +68,7 @@ impl Reckoning {
 
     /// The time since the block whose clock read `last`, if this can tell. It cannot if either has
     /// leapt since they agreed: it would count an outage that the chain has left out.
-    fn measure(self, last: ChainTime) -> Option<Duration> {
+    pub(super) fn measure(self, last: ChainTime) -> Option<Duration> {
         let (since, now) = (ChainTime::from(self.since_ms), ChainTime::from(self.now_ms));
         let is_current = since.leaps() == last.leaps() && last.measured_since(since) <= NOTE_LASTS;
         (is_current && !self.is_by_date).then(|| now.measured_since(last))

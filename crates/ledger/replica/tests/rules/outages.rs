@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tally_api::pb::LastBlock;
+use tally_consensus::ReplicaSet;
 use tally_protocol::{ChainTime, Header, testing::TestNetwork};
 use tally_replica::{
-    rules::{Callers, ClockNote, Outage, Uptime},
+    rules::{Callers, ClockNote, Clocks, Outage, Reading, Uptime},
     wire::Reckoning,
 };
 
@@ -100,10 +101,10 @@ fn a_gateway_measures_an_outage_only_if_the_date_agrees() {
     let last = last_block();
     let outage = |age_ms, by_date_ms| {
         let mut callers = expecting(1);
-        assert!(callers.are_awaited(SECOND));
+        assert!(callers.are_awaited(SECOND, &Clocks::default()));
         callers.handle_call(SECOND, 0, aged(age_ms));
-        assert!(!callers.are_awaited(SECOND));
-        callers.outage(SECOND, last.time_ms + by_date_ms, &last)
+        assert!(!callers.are_awaited(SECOND, &Clocks::default()));
+        callers.outage(SECOND, last.time_ms + by_date_ms, &last, &Clocks::default())
     };
     assert_eq!(outage(30_000, 30_500), Outage::Measured(30 * SECOND));
     for (age_ms, by_date_ms) in [(DAY_MS, 30_000), (1000, 30_000), (30_000, DAY_MS)] {
@@ -114,13 +115,13 @@ fn a_gateway_measures_an_outage_only_if_the_date_agrees() {
 #[test]
 fn a_leap_waits_for_the_first_gateway_however_late_and_then_for_a_while_for_the_rest() {
     let (mut callers, late) = (expecting(3), 3600 * SECOND);
-    assert!(callers.are_awaited(late));
+    assert!(callers.are_awaited(late, &Clocks::default()));
     callers.handle_call(late, 0, None);
     callers.handle_call(late + 9 * SECOND, 1, None);
-    assert!(callers.are_awaited(late + 9 * SECOND));
-    assert!(!callers.are_awaited(late + 10 * SECOND));
+    assert!(callers.are_awaited(late + 9 * SECOND, &Clocks::default()));
+    assert!(!callers.are_awaited(late + 10 * SECOND, &Clocks::default()));
     callers.handle_call(late + 9 * SECOND, 2, None);
-    assert!(!callers.are_awaited(late + 9 * SECOND));
+    assert!(!callers.are_awaited(late + 9 * SECOND, &Clocks::default()));
 }
 
 #[test]
@@ -129,7 +130,68 @@ fn a_gateway_that_reaches_only_a_follower_counts_and_so_does_its_word_before_a_r
     follower.handle_call(SECOND, 0, aged(30_000));
     follower.handle_call(2 * SECOND, 0, None);
     leader.handle_peers(7 * SECOND, 1, &follower.own(3 * SECOND));
-    assert!(!leader.are_awaited(7 * SECOND) && leader.own(7 * SECOND).is_empty());
-    let outage = leader.outage(8 * SECOND, last.time_ms + 33_000, &last);
+    assert!(
+        !leader.are_awaited(7 * SECOND, &Clocks::default()) && leader.own(7 * SECOND).is_empty()
+    );
+    let outage = leader.outage(8 * SECOND, last.time_ms + 33_000, &last, &Clocks::default());
     assert_eq!(outage, Outage::Measured(33 * SECOND));
+}
+
+/// Of three replicas, whose own dates have moved by so much since the last block. The first is the leader.
+fn dates(moved_ms: &[u64]) -> (Clocks, u64) {
+    // No two agreed before, and none with the block's.
+    let restarted = |replica: u32| {
+        let (mut clocks, then_ms) = (Clocks::default(), DAY_MS * u64::from(replica + 1));
+        let note = ClockNote {
+            since_ms: LAST_MS,
+            chain_ms: LAST_MS,
+            uptime: Uptime { boot: 1, ms: 777 },
+        };
+        clocks.handle_members(ReplicaSet::from_bits(0b111));
+        clocks.handle_dated_note(note, then_ms);
+        (clocks, then_ms + moved_ms[replica as usize])
+    };
+    let (mut leader, own_ms) = restarted(0);
+    for peer in 1..moved_ms.len() as u32 {
+        let (clocks, date_ms) = restarted(peer);
+        let reading = Reading {
+            date_ms,
+            reckoning: None,
+            dated: clocks.dated(date_ms),
+            height: None,
+        };
+        leader.handle_reading(SECOND, peer, SECOND, reading);
+    }
+    (leader, own_ms)
+}
+
+#[test]
+fn most_replicas_dates_confirm_a_gateways_count_and_neither_one_date_nor_dates_alone_will_do() {
+    let outage = |age_ms: Option<u64>, moved_ms: [u64; 3]| {
+        let (mut callers, (clocks, date_ms)) = (expecting(1), dates(&moved_ms));
+        callers.handle_call(SECOND, 0, age_ms.and_then(aged));
+        callers.outage(SECOND, date_ms, &last_block(), &clocks)
+    };
+    for wrong in 0..3 {
+        for wrong_ms in [0, 26_000, 34_000, DAY_MS] {
+            let mut moved_ms = [30_500; 3];
+            moved_ms[wrong] = wrong_ms;
+            assert_eq!(
+                outage(Some(30_000), moved_ms),
+                Outage::Measured(30 * SECOND)
+            );
+            assert_eq!(outage(Some(wrong_ms), moved_ms), Outage::Unmeasured);
+            assert_eq!(outage(None, moved_ms), Outage::Unmeasured);
+        }
+    }
+}
+
+#[test]
+fn a_gateways_count_waits_a_while_for_the_date_of_a_replica_that_is_late() {
+    let (mut callers, (two, _), (all, _)) = (expecting(1), dates(&[0; 2]), dates(&[0; 3]));
+    callers.handle_call(SECOND, 0, None);
+    assert!(!callers.are_awaited(SECOND, &two));
+    callers.handle_call(SECOND, 0, aged(30_000));
+    assert!(callers.are_awaited(SECOND, &two) && !callers.are_awaited(SECOND, &all));
+    assert!(!callers.are_awaited(11 * SECOND, &two));
 }
