@@ -1,6 +1,10 @@
 //! The links to the other gateways, and how they are found.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use tally_api::pb::{
@@ -30,6 +34,8 @@ use crate::driver::{Inbox, Input};
 const QUEUED_BULLETINS: usize = 4096;
 /// One with the largest job.
 const MAX_BULLETIN_BYTES: usize = 2 * tally_api::MAX_MESSAGE_BYTES;
+/// Added with each block, so that a fast crystal does not add up.
+const DRIFT_PER_BLOCK: Duration = Duration::from_millis(1);
 
 struct Outgoing {
     address: String,
@@ -44,6 +50,7 @@ pub(crate) struct Peers {
     listed: Vec<RosterEntry>,
     links: BTreeMap<u32, Outgoing>,
     first_block: Option<(u64, Instant)>,
+    /// Its chain clock, and by when it was closed.
     last_block: watch::Sender<Option<(u64, Instant)>>,
     _asking: JoinSet<()>,
 }
@@ -106,8 +113,10 @@ impl Peers {
         let (first_ms, first_came) = *self.first_block.get_or_insert((clock_ms, now));
         let has_moved = now >= first_came + STALL
             && u128::from(clock_ms.saturating_sub(first_ms)) >= STALL.as_millis();
-        if has_moved && self.last_block.borrow().is_none_or(|it| it.0 < clock_ms) {
-            self.last_block.send_replace(Some((clock_ms, now)));
+        let last = *self.last_block.borrow();
+        if has_moved && last.is_none_or(|it| it.0 < clock_ms) {
+            let closed = closed_by(last, now, clock_ms);
+            self.last_block.send_replace(Some((clock_ms, closed)));
         }
     }
 
@@ -140,6 +149,14 @@ impl Peers {
     }
 }
 
+/// A close may lie in a log through a whole outage. The clock of the `last` block before it shows that.
+fn closed_by(last: Option<(u64, Instant)>, came: Instant, clock_ms: u64) -> Instant {
+    let by_clock = last.and_then(|(last_ms, closed)| {
+        closed.checked_add(Duration::from_millis(clock_ms - last_ms) + DRIFT_PER_BLOCK)
+    });
+    by_clock.map_or(came, |it| it.min(came))
+}
+
 async fn keep_asking(
     replica: usize,
     channel: Channel,
@@ -152,9 +169,9 @@ async fn keep_asking(
     loop {
         // Timed from the call's start, so that a long round trip does not let the lease lapse.
         let (asked, next_call) = (Instant::now(), sleep(ROSTER_PERIOD));
-        own.last_block = last_block.borrow().map(|(clock_ms, came)| LastBlock {
+        own.last_block = last_block.borrow().map(|(clock_ms, closed)| LastBlock {
             clock_ms,
-            age_ms: came.elapsed().as_millis() as u64,
+            age_ms: closed.elapsed().as_millis() as u64,
         });
         own.has_promises = figures.borrow().has_promises;
         if let Ok(Ok(answer)) = timeout(SLOWEST_ANSWER, client.exchange(own.clone())).await {
@@ -202,5 +219,23 @@ impl standby_server::Standby for Standby {
             _ = self.0.send(Input::Bulletin(from, bulletin, room));
         }
         Ok(Response::new(TellResponse {}))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::ChainTime;
+
+    use super::*;
+
+    #[test]
+    fn a_block_that_comes_late_is_as_old_as_its_clock_says_unless_that_has_leapt() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let closed =
+            |clock_ms, came| closed_by(Some((9000, start)), start + came, clock_ms) - start;
+        assert_eq!(closed(9125, ms(100)), ms(100));
+        assert_eq!(closed(9125, ms(8000)), ms(126));
+        let leapt = ChainTime::from(9125).after_a_leap();
+        assert_eq!(closed(leapt.into(), ms(8000)), ms(8000));
     }
 }
