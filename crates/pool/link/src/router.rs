@@ -114,7 +114,14 @@ impl Router {
             }
             Command::Check(id) => self.amend(id, Sent::Check(id), |it| it.wants_check = true),
             Command::Lift { job, waited } => self.lift(now, job, waited),
-            Command::Promise { job, time_left } => self.promise(now, job, time_left),
+            Command::Promise {
+                job,
+                time_left,
+                needed_in,
+            } => {
+                (self.jobs.entry(job)).and_modify(|it| it.bring_forward(now, needed_in));
+                self.promise(now, job, time_left)
+            }
             Command::Withdraw(id) => {
                 self.amend(id, Sent::Withdraw(id), |_| {});
                 self.forget(id);
@@ -143,8 +150,7 @@ impl Router {
             Some(Heard::Queued(queued)) => {
                 if let Some(tracked) = self.jobs.get_mut(&queued.job) {
                     tracked.was_queued = true;
-                    let needed_in = queued.needed_in_us.map(Duration::from_micros);
-                    tracked.needed_by = needed_in.map(|it| now + it).or(tracked.needed_by);
+                    tracked.bring_forward(now, queued.needed_in_us.map(Duration::from_micros));
                     self.tell(Event::Queued {
                         job: queued.job,
                         wait: Duration::from_micros(queued.wait_us),
@@ -504,6 +510,11 @@ impl Router {
 impl Tracked {
     fn is_at(&self, dispatcher: u32) -> bool {
         self.at.is_some_and(|(at, _)| at == dispatcher)
+    }
+
+    fn bring_forward(&mut self, now: Time, needed_in: Option<Duration>) {
+        let needed_by = needed_in.map(|it| now + it);
+        self.needed_by = needed_by.into_iter().chain(self.needed_by).min();
     }
 
     fn request(&self, now: Time, voids: &Voids) -> wire::Prove {

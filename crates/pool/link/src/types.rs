@@ -74,6 +74,8 @@ pub enum Command {
         job: JobId,
         /// As in [`Job`]. Its caller's patience may have grown since.
         time_left: Duration,
+        /// The least time that a promised job which is built on it has left.
+        needed_in: Option<Duration>,
     },
     /// Nobody wants the proof any more. Events already on their way may still name the job, and
     /// a bad witness that was found meanwhile is still reported.

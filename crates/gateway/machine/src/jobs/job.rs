@@ -233,6 +233,8 @@ pub(crate) struct Job<C> {
     pub queued_since: Instant,
     /// A payment is built on this claim, and this is the payment's place.
     pub lifted_to: Option<Instant>,
+    /// On the chain clock, the first end of a promised job that is built on it.
+    pub needed_by: Option<u64>,
     pub patience_ends: Instant,
     /// Any copy or hold that a peer was given lasts at least for the patience that ends then.
     pub word_ends: Instant,
@@ -272,6 +274,7 @@ impl<C> Job<C> {
             arrived,
             queued_since: arrived,
             lifted_to: None,
+            needed_by: None,
             promise: Promise::None,
             segment: None,
             hold: None,
@@ -461,6 +464,11 @@ impl<C> Job<C> {
     pub fn time_left(&self, chain: &Chain, now: Instant) -> Duration {
         let to_deadline = chain.time_until(now, self.intent.deadline);
         to_deadline.min(self.patience_ends.duration_since(now))
+    }
+
+    /// A job whose time is over needs nothing.
+    pub fn needed_by(&self, chain: &Chain) -> Option<u64> {
+        self.needed_by.filter(|it| *it > chain.tip().clock_ms)
     }
 
     /// By more than a promise leaves to spare.

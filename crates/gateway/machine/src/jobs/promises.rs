@@ -9,13 +9,14 @@ use tally_api::{
     pb::{self, Bulletin, outcome_response::Outcome},
 };
 use tally_pool_link::{Command, TAKEN_ALONG, longest_promise};
-use tally_timing::RETRY_PAUSE;
+use tally_timing::{HICCUP, RETRY_PAUSE};
 
 use super::{
     Blocks, JobId, Jobs, Obstacle,
     job::{Account, Job, Lineage, Promise, Waiter},
     look_up, pool_id, refuse,
-    rules::time_for_pool,
+    rules::{less_margin, time_for_pool},
+    table::Rivals,
 };
 use crate::{
     Caller,
@@ -139,15 +140,45 @@ impl<C: Caller> Jobs<C> {
         while let Some(id) = next.filter(|it| !self.table[*it].is_promised()) {
             self.table[id].promise = Promise::Uncopied;
             self.journal.record(id, &mut self.table[id]);
-            out.commands.push(Command::Promise {
-                job: pool_id(id),
-                time_left: time_for_pool(chain, out.now, &self.table[id], self.margin.extra()),
-            });
+            self.tell_of_promise(chain, out, id);
+            self.hurry_parents(chain, out, id);
             match self.peers.is_alone() {
                 true => self.owed_copies.push_back(id),
                 false => self.to_copy.push_back(id),
             }
             next = self.best_parent(id);
+        }
+    }
+
+    pub(super) fn tell_of_promise(&self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
+        let (job, margin) = (&self.table[id], self.margin.extra());
+        let needed_in = job.needed_by(chain).map(|it| chain.time_until(out.now, it));
+        out.commands.push(Command::Promise {
+            job: pool_id(id),
+            time_left: time_for_pool(chain, out.now, job, margin),
+            needed_in: needed_in.map(|it| less_margin(it, margin)),
+        });
+    }
+
+    /// A promised job needs its ancestors' proofs in its own time. No copy or journal says so, and a
+    /// dispatcher sees it only in a chain that came to it whole and was checked in order.
+    pub(super) fn hurry_parents(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
+        let (now, job) = (out.now, &self.table[id]);
+        let own = job.is_promised().then(|| end_of(chain, now, job));
+        let Some(need) = own.into_iter().chain(job.needed_by(chain)).min() else {
+            return;
+        };
+        let parents = self.table.parents(&job.intent);
+        let later = parents.filter(|(_, it)| it.needed_by(chain).is_none_or(|it| need < it));
+        for parent in Rivals::from_iter(later.map(|it| it.0)) {
+            let job = &mut self.table[parent];
+            job.needed_by = Some(need);
+            if need < end_of(chain, now, job) {
+                self.marked.push_back(parent);
+                if job.is_promised() && job.is_pooled() {
+                    self.tell_of_promise(chain, out, parent);
+                }
+            }
         }
     }
 
@@ -180,6 +211,14 @@ impl<C: Caller> Jobs<C> {
             .partition_point(|(number, _)| *number <= heeded);
         self.unheeded.drain(..count).map(|(_, id)| id).collect()
     }
+}
+
+/// When its time is over, on the chain clock. It is rounded down, so that a chain of jobs with about
+/// the same end is not gone through again for each.
+fn end_of<C>(chain: &Chain, now: Instant, job: &Job<C>) -> u64 {
+    let beyond_patience = chain.time_until(now, job.intent.deadline) - job.time_left(chain, now);
+    let end = job.intent.deadline - beyond_patience.as_millis() as u64;
+    end - end % HICCUP.as_millis() as u64
 }
 
 /// The job keeps its place, since the pool may grow. Its caller learns the wait, and stays or proves.

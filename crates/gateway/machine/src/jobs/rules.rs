@@ -174,6 +174,9 @@ impl<C: Caller> Jobs<C> {
         if self.table[id].is_promised() && !self.table[id].intent.is_claim {
             self.hold_line(chain, out.now, id);
         }
+        if parents < Lineage::Sent {
+            self.hurry_parents(chain, out, id);
+        }
         if parents == Lineage::Owners && self.table[id].is_owners {
             self.lift_parents(out, id);
         }
@@ -301,8 +304,7 @@ impl<C: Caller> Jobs<C> {
             ready_by: None,
         };
         if job.is_promised() {
-            let job = pool_id(id);
-            out.commands.push(Command::Promise { job, time_left });
+            self.tell_of_promise(chain, out, id);
         }
         self.proving += usize::from(!is_held);
         self.tell_of_lift(out, id);
@@ -426,8 +428,12 @@ pub(super) fn time_for_pool<C>(
     let left = job.time_left(chain, now);
     match job.has_lapsed {
         true => left.saturating_sub(margin),
-        false => left - margin.min(left / 2),
+        false => less_margin(left, margin),
     }
+}
+
+pub(super) fn less_margin(left: Duration, margin: Duration) -> Duration {
+    left - margin.min(left / 2)
 }
 
 /// Why no later block can take the job's proof, if none can.

@@ -178,8 +178,14 @@ impl<C: Caller> Jobs<C> {
             out.commands.push(Command::Promise {
                 job: pool_id(id),
                 time_left: (sleeper.ends - out.now).saturating_sub(slack),
+                needed_in: None,
             });
+            // Its children say anew how soon they need it, and it tells its parents.
+            known.needed_by = None;
+            let children = self.table.children(&self.table[id].intent);
+            self.marked.extend(children.chain([id]));
         }
+        let known = &mut self.table[id];
         if known.ready_at() > Some(out.now + ACCEPT_AFTER)
             && job.queued_since + ACCEPT_AFTER < known.queued_since
         {

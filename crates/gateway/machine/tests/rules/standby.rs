@@ -474,3 +474,40 @@ fn a_gateway_whose_folder_lists_no_gateways_does_not_take_itself_for_the_only_on
     world.run(3000);
     assert!(phone.waits() && world.figures().lacks_standby);
 }
+
+#[test]
+fn ancestors_are_due_by_a_promised_childs_end_at_a_standby_and_after_a_restart() {
+    // The child is short of time by its deadline, or by its patience.
+    for (life_ms, patience_ms) in [(30_000, 600_000), (600_000, 30_000)] {
+        let mut network = Network::new(&[0, 1]);
+        let world = &mut network.worlds[0];
+        let lasting = |it: Intent, ms| world.changed(&it, |it| it.deadline = world.clock_ms() + ms);
+        let first = lasting(world.first(1), 600_000);
+        let second = world.child(&first);
+        let short = lasting(world.child(&second), life_ms);
+        let last = lasting(world.child(&short), 600_000);
+        let chain = [
+            (first, 600_000),
+            (second, 600_000),
+            (short, patience_ms),
+            (last, 600_000),
+        ];
+        let phones = chain.map(|(it, ms)| world.prove_with(&it, GOOD_WITNESS, ms));
+        network.run(100);
+        assert!(phones.iter().all(|it| it.is_accepted()));
+        let check = |world: &mut World, when| {
+            let due_in = std::mem::take(&mut world.pool.due_in);
+            let is_soon = Vec::from_iter(due_in.values().map(|it| it.as_secs() < 35));
+            assert_eq!(is_soon, [true, true, true, false], "{when}: {due_in:?}");
+            assert!(due_in.values().all(|it| it.as_secs() > 20), "{due_in:?}");
+        };
+
+        network.stopped = vec![0];
+        network.run(2000);
+        check(&mut network.worlds[1], "at the standby");
+        check(&mut network.worlds[0], "at first");
+        network.restart(1);
+        network.run(2000);
+        check(&mut network.worlds[1], "from its journal");
+    }
+}

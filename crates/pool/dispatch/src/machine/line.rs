@@ -189,9 +189,10 @@ impl Dispatcher {
         self.handle_promise_by(now, key, Time::MAX);
     }
 
-    /// Another line may have known an earlier `deadline` for it than its own.
+    /// Its gateway or another line may know an earlier `deadline` for it than its own.
     pub(super) fn handle_promise_by(&mut self, now: Time, key: JobKey, deadline: Time) {
-        if let Some(entry) = self.jobs.get(&key).filter(|it| it.due.is_none()) {
+        let is_news = |due: Option<Due>| due.is_none_or(|it| deadline < it.deadline);
+        if let Some(entry) = self.jobs.get(&key).filter(|it| is_news(it.due)) {
             self.make_due_by(key, Due::of(now, deadline.min(entry.deadline)));
             self.quote(now, key);
         }

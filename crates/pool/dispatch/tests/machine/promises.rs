@@ -540,6 +540,24 @@ fn a_parent_that_moves_is_still_due_by_its_childs_deadline() {
 }
 
 #[test]
+fn a_parent_that_is_in_line_is_brought_forward_when_its_gateway_takes_up_a_child() {
+    let mut pool = Pool::new(1, 1);
+    pool.ask(payment(0));
+    pool.ask(payment(1));
+    for needed_in_us in [None, Some(10_000_000)] {
+        let promise = Message::Promise(wire::Promise {
+            job: 1,
+            time_left_ms: 60_000,
+            needed_in_us,
+        });
+        pool.input(|machine, now| machine.handle_gateway_message(now, GATEWAY, promise.into()));
+    }
+    overtake(&mut pool);
+    pool.run(secs(9));
+    assert_proved(&pool, &[1]);
+}
+
+#[test]
 fn a_lost_gateways_promises_keep_their_room_until_their_deadlines() {
     let mut pool = Pool::new(1, 1);
     let burst = |pool: &mut Pool, numbers: Range<u64>| {

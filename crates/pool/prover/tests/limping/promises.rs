@@ -25,13 +25,14 @@ fn burst(world: &mut World, capacity: u32, seconds: u32) {
 }
 
 /// Returns what happened, if a promise was broken.
-fn storm(seed: u64) -> Option<String> {
+fn storm(seed: u64, has_chains: bool) -> Option<String> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let dispatchers: usize = rng.random_range(1..=6);
     let zones = rng.random_range(1..=dispatchers.min(3));
     let provers: u32 = rng.random_range(7..=19);
     let capacity = provers * PROVER_RATE;
     let mut world = World::in_cells(zones, dispatchers as u32, provers.into());
+    world.parent_every = has_chains.then(|| [4, 7, 20][rng.random_range(0..3)]);
     world.run(secs(3));
     let life = rng.random_range(40..=70);
     (world.patience, world.keeps_the_rest) = (Some(secs(life)), true);
@@ -78,6 +79,11 @@ fn storm(seed: u64) -> Option<String> {
     world.run(secs(life / 2));
     world.rate = 0;
     world.run(secs(life));
+    if has_chains {
+        assert!(world.promised_children() > capacity as usize, "{story}");
+        // Parents with no promised child have their whole time.
+        world.run_until_proved();
+    }
     let (promised, broken) = (world.promised.len(), world.broken_promises());
     assert!(
         promised > 20 * capacity as usize,
@@ -87,28 +93,40 @@ fn storm(seed: u64) -> Option<String> {
 }
 
 /// `TALLY_SEEDS=500` runs that many in each test.
-fn storms(first: u64) {
+fn storms(first: u64, has_chains: bool) {
     let count = std::env::var("TALLY_SEEDS").map_or(8, |it| it.parse().unwrap());
-    let failures = Vec::from_iter((0..count).filter_map(|it| storm(first + 4 * it)));
+    let failures = Vec::from_iter((0..count).filter_map(|it| storm(first + 4 * it, has_chains)));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn every_promise_is_kept_through_random_faults_0() {
-    storms(0);
+    storms(0, false);
 }
 
 #[test]
 fn every_promise_is_kept_through_random_faults_1() {
-    storms(1);
+    storms(1, false);
 }
 
 #[test]
 fn every_promise_is_kept_through_random_faults_2() {
-    storms(2);
+    storms(2, false);
 }
 
 #[test]
 fn every_promise_is_kept_through_random_faults_3() {
-    storms(3);
+    storms(3, false);
+}
+
+#[test]
+fn every_promise_on_a_parent_with_a_later_deadline_is_kept_too() {
+    storms(0, true);
+}
+
+/// In these a parent that is taken up would be served too late by its own deadline.
+#[test]
+fn promises_on_a_parent_with_a_later_deadline_outlast_a_take_over_and_a_loss() {
+    let failures = [40, 72, 145, 177, 180, 192].map(|seed| storm(seed, true));
+    assert!(failures.iter().all(Option::is_none), "{failures:#?}");
 }

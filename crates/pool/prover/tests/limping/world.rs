@@ -111,6 +111,13 @@ pub struct World {
     pub keeps_the_rest: bool,
     /// The deadlines of the jobs that wait for that, and when each is to have its proof at the latest.
     unchecked: BTreeMap<u64, (Time, Option<Time>)>,
+    /// One new job in so many has ten minutes to live, and its gateway's next is built on it.
+    pub parent_every: Option<u64>,
+    /// By gateway, the job that its next is built on.
+    childless: [Option<u64>; GATEWAYS],
+    parents: BTreeMap<u64, u64>,
+    /// Each job's last quote.
+    ready_by: BTreeMap<u64, Time>,
     /// Gateways from this one on are silent, and the others get their jobs.
     pub live_gateways: usize,
     /// Proofs that were started.
@@ -191,6 +198,10 @@ impl World {
             keeps_the_rest: false,
             expired: 0,
             unchecked: BTreeMap::new(),
+            parent_every: None,
+            childless: Default::default(),
+            parents: BTreeMap::new(),
+            ready_by: BTreeMap::new(),
             live_gateways: GATEWAYS,
             proofs: 0,
             checks: 0,
@@ -256,6 +267,7 @@ impl World {
             }
         }
         (self.routers[last], self.live_gateways) = (Router::default(), last);
+        self.childless[last] = None;
         self.run(time);
         self.live_gateways = GATEWAYS;
         (0..self.dispatchers.len()).for_each(|at| self.handle(Happening::Connected(last, at)));
@@ -265,21 +277,48 @@ impl World {
                 && gateway == last
                 && sent + time < self.now
             {
-                let time_left = deadline.saturating_sub(self.now);
                 let job = Job {
-                    time_left,
+                    time_left: deadline.saturating_sub(self.now),
                     waited: self.now - sent,
-                    ..self.job(id, &opening_fields(account_of(id)))
+                    ..self.job(id, &self.fields_of(id))
                 };
-                let promise = Command::Promise { job: id, time_left };
-                for command in [Command::Prove(job), promise] {
-                    self.routers[last].handle_command(self.now, command);
-                }
+                self.routers[last].handle_command(self.now, Command::Prove(job));
+                self.tell_of_promise(id, None);
+            }
+            if let Some(&parent) = self.parents.get(&id).filter(|_| gateway == last) {
+                self.tell_of_promise(parent, Some(deadline));
             }
         }
     }
 
-    /// The promised jobs that have had no proof in time to commit.
+    fn tell_of_promise(&mut self, job: u64, needed_by: Option<Time>) {
+        if let Some(&Promise { gateway, deadline }) = self.promised.get(&job) {
+            let promise = Command::Promise {
+                job,
+                time_left: deadline.saturating_sub(self.now),
+                needed_in: needed_by.map(|it| it.saturating_sub(self.now)),
+            };
+            self.routers[gateway].handle_command(self.now, promise);
+        }
+    }
+
+    /// Until every promised job has its proof, or is out of time.
+    pub fn run_until_proved(&mut self) {
+        for (id, Promise { deadline, .. }) in self.promised.clone() {
+            while self.waits[id as usize].1.is_none() && self.now < deadline {
+                self.run(link::TICK);
+            }
+        }
+    }
+
+    /// The promised jobs that are built on another.
+    pub fn promised_children(&self) -> usize {
+        (self.parents.keys())
+            .filter(|it| self.promised.contains_key(it))
+            .count()
+    }
+
+    /// The promised jobs that have not had their proofs, and their parents', in time to commit.
     pub fn broken_promises(&self) -> usize {
         let is_kept = |id: u64, deadline| {
             let (sent, wait) = self.waits[id as usize];
@@ -287,7 +326,10 @@ impl World {
         };
         let promised = self.promised.iter();
         promised
-            .filter(|(id, it)| !is_kept(**id, it.deadline))
+            .filter(|(id, it)| {
+                let mut line = [*id].into_iter().chain(self.parents.get(id));
+                !line.all(|id| is_kept(*id, it.deadline))
+            })
             .count()
     }
 
@@ -427,20 +469,36 @@ impl World {
     }
 
     fn send_job(&mut self, id: u64, ticket: Bytes) {
-        let mut fields = opening_fields(account_of(id));
+        let gateway = id as usize % self.live_gateways;
+        let mut patience = self.patience;
+        if let Some(parent) = self.childless[gateway].take() {
+            self.parents.insert(id, parent);
+        } else if self.parent_every.is_some_and(|it| id.is_multiple_of(it)) {
+            (self.childless[gateway], patience) = (Some(id), Some(Duration::from_secs(600)));
+        }
+        let mut fields = self.fields_of(id);
         if id >= FIRST_CLAIM {
             let digest = fields.new_commitment;
             fields.nullifiers.push(Nullifier { era: 0, digest });
         }
-        if let Some(patience) = self.patience {
-            self.unchecked.insert(id, (self.now + patience, None));
-        }
-        let job = Job {
+        let mut job = Job {
             ticket,
             ..self.job(id, &fields)
         };
-        self.routers[id as usize % self.live_gateways]
-            .handle_command(self.now, Command::Prove(job));
+        if let Some(patience) = patience {
+            self.unchecked.insert(id, (self.now + patience, None));
+            job.time_left = patience;
+        }
+        self.routers[gateway].handle_command(self.now, Command::Prove(job));
+    }
+
+    fn fields_of(&self, id: u64) -> IntentFields {
+        let parent = self.parents.get(&id);
+        let mut fields = opening_fields(account_of(*parent.unwrap_or(&id)));
+        if parent.is_some() {
+            (fields.nonce, fields.old_commitment) = (2, fields.new_commitment);
+        }
+        fields
     }
 
     fn job(&self, id: u64, fields: &IntentFields) -> Job {
@@ -461,16 +519,21 @@ impl World {
         let Some((deadline, Some(ready_by))) = self.unchecked.remove(&job) else {
             return;
         };
-        let time_left = deadline.saturating_sub(self.now);
-        let command = if ready_by <= self.now + link::longest_promise(time_left) {
-            self.promised.insert(job, Promise { gateway, deadline });
-            Command::Promise { job, time_left }
-        } else if self.keeps_the_rest {
-            return;
-        } else {
-            Command::Withdraw(job)
+        let latest = self.now + link::longest_promise(deadline.saturating_sub(self.now));
+        let parent = self.parents.get(&job).copied();
+        let is_in_time = |it: u64| {
+            self.waits[it as usize].1.is_some()
+                || (self.promised.contains_key(&it) && self.ready_by[&it] <= latest)
         };
-        self.routers[gateway].handle_command(self.now, command);
+        if ready_by <= latest && parent.is_none_or(is_in_time) {
+            self.promised.insert(job, Promise { gateway, deadline });
+            self.tell_of_promise(job, None);
+            if let Some(parent) = parent {
+                self.tell_of_promise(parent, Some(deadline));
+            }
+        } else if !self.keeps_the_rest {
+            self.routers[gateway].handle_command(self.now, Command::Withdraw(job));
+        }
     }
 
     fn handle(&mut self, happening: Happening) {
@@ -631,6 +694,7 @@ impl World {
                 link::Output::Event(Event::Queued {
                     job, longest_wait, ..
                 }) => {
+                    self.ready_by.insert(job, self.now + longest_wait);
                     (self.unchecked.entry(job))
                         .and_modify(|it| it.1 = Some(self.now + longest_wait));
                 }

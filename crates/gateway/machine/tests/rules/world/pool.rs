@@ -51,6 +51,8 @@ pub struct Pool {
     pub promised: usize,
     /// The time that the last promised job had left.
     pub promised_for: Duration,
+    /// By nonce, how soon the last promise of it needed its proof.
+    pub due_in: BTreeMap<u64, Duration>,
     pub proofs: usize,
     pub bad_proofs: usize,
 }
@@ -79,7 +81,14 @@ impl World {
                 let nonce = self.pool.jobs.get(&job).map(|it| it.intent.nonce());
                 self.pool.lifted.extend(nonce.map(|it| (it, waited)));
             }
-            Command::Promise { job, time_left } => {
+            Command::Promise {
+                job,
+                time_left,
+                needed_in,
+            } => {
+                let known = self.pool.jobs.get(&job).map(|it| it.intent.nonce());
+                let due_in = time_left.min(needed_in.unwrap_or(time_left));
+                self.pool.due_in.extend(known.map(|nonce| (nonce, due_in)));
                 self.pool.promised += usize::from(self.pool.jobs.contains_key(&job));
                 self.pool.promised_for = time_left;
             }
