@@ -1,4 +1,4 @@
-# caveat-18: a wrongly sealed payment commits, and its payee sees nothing (open in part)
+# caveat-18: a wrongly sealed payment commits, and its payee sees nothing (open)
 
 **Found by** a model that tested the manual's limits and warnings. It is [record-7](record-7-wrongly-sealed-note.md) again, reached with an unchanged wallet.
 
@@ -17,7 +17,7 @@ So to the payer, the prover and the ledger, its id with a wrong key looks exactl
 
 Whoever can change a link's key can as well change its account, and keep the money. Here the receipt still brings it to the payee. That did not seem worth every address.
 
-**Fix, for the final answer.** The change from `expired` or `withdrawn` to `paid` is apart from that, and is mended. A note that no mailbox can bring takes the date and the chain clock of its claim's block, which every device reads.
+**An attempt at the final answer, which was undone.** The change from `expired` or `withdrawn` to `paid` is apart from that. Commit aaf0057e went for it as follows. A note that no mailbox can bring takes the date and the chain clock of its claim's block, which every device reads.
 So it is `late` exactly if some device could have called its request ended. Everything that judges a payment already goes by those two values, so no rule of a request or a pair changed.
 
 - The claiming device needs no gateway's word for it. The receipt holds the note as the ledger has it, so the device sees whether it is in its mailbox and opens with its keys.
@@ -35,9 +35,11 @@ So it is `late` exactly if some device could have called its request ended. Ever
 
 **Wrong guess.** We first thought that only the note's whole block could refute a false mark. The mailbox does it, as far as it can be trusted for any payment.
 
-**Cost.** A customer who paid a wrong link in time is `late` if the shop claims the receipt after the expiry, and the shop must settle that by hand. The `time_ms` of such a payment is its claim's.
+**What it would have cost.** A customer who paid a wrong link in time is `late` if the shop claims the receipt after the expiry, and the shop must settle that by hand. The `time_ms` of such a payment is its claim's.
 A claim by 0.5.0, or with `Options.alone`, has no mark, and still turns the answer.
 A device that reads the claim with 0.5.0 still says `paid`. So does one that can open the note after all, because it is to the address of a lost rotation that the claiming device had not found. Those two disagree with the rest for good.
 
-**Test.** `the_receipt_of_a_wrongly_sealed_payment_changes_no_final_answer` on real processes, and in virtual time `a_note_that_no_mailbox_shows_is_dated_by_its_claim_on_every_device` and `a_members_word_that_a_note_is_undelivered_counts_only_if_the_mailbox_bears_it_out`.
-For the part that is open, `test_a_wrongly_sealed_note_is_refused_or_reaches_its_payee` is expected to fail.
+**Why it was undone.** Its three tests passed, and devices of this release kept their answers. But before it, all devices ended with the same verdict, and the true one. With it, two tills could give opposite verdicts on one payment for good, which is a new wrong answer.
+The payee still saw nothing, and the mark would have stayed in a released record's format.
+
+**Test.** `test_a_wrongly_sealed_note_is_refused_or_reaches_its_payee` is expected to fail.

@@ -21,7 +21,7 @@ pub use keys::{Generation, Keys, Origin, PhraseError, Seed, ViewKey, ViewKeyErro
 pub use machine::{
     BlockMark, CallId, Change, CheckedHistory, DeviceJob, Done, Event, Evidence, Exposure,
     HeldNote, Limit, List, OpenOrder, Output, Precondition, Progress, ProgressV1, Proving, Saved,
-    SentCancel, Settled, SigningRequest, TryId, TryStart, UndatedNote, Wallet, is_unsound,
+    SentCancel, Settled, SigningRequest, TryId, TryStart, Wallet, is_unsound,
 };
 pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,

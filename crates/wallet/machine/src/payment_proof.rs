@@ -70,8 +70,7 @@ pub struct ProvedPayment {
     /// Among the transaction's outputs.
     index: usize,
     first_output: Hash,
-    /// The note as the ledger has it.
-    pub output: Output,
+    output: Output,
     is_version_1: bool,
 }
 

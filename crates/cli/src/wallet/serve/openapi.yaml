@@ -918,7 +918,7 @@ components:
         request: {type: [string, "null"], description: The id of the one-time request that it names}
         requested_amount: {type: [integer, "null"], format: int64, description: What that request asked for if the payment carries its terms or this wallet file made it}
         underpaid: {type: [boolean, "null"], description: "It is less than that, so it does not settle the request. Null if the terms are not known"}
-        late: {type: [boolean, "null"], description: "Its block is dated past the expiry or the withdrawal, so it does not settle the request. A wrongly sealed payment goes by the block of its claim. Null if the terms are not known"}
+        late: {type: [boolean, "null"], description: "Its block is dated past the expiry or the withdrawal, so it does not settle the request. Null if the terms are not known"}
         duplicate_of: {type: [string, "null"], description: The payment that had settled that request already}
         unreadable: {type: boolean, description: "Only the device that claimed it can read its memo, its request and its return address"}
         hold: {type: [string, "null"], description: The id of the hold or the mandate that it was captured from}

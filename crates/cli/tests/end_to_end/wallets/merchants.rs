@@ -175,64 +175,6 @@ async fn every_device_prints_a_wrongly_sealed_note_that_one_has_claimed() {
 }
 
 #[tokio::test]
-async fn the_receipt_of_a_wrongly_sealed_payment_changes_no_final_answer() {
-    let (town, issuer) = Town::start().await;
-    let shop = town.funded(&issuer, "shop", 10).await;
-    let till = town.restore("till", &shop).await;
-    let right: tally_kernel::Address = shop.address.parse().unwrap();
-    let (mut other_key, mut other_mailbox) = (right, right);
-    other_key.sealing_key = tally_protocol::SealingKey::from_secret(&[1; 32]);
-    other_mailbox.tag.0[0] ^= 1;
-    let cases = [
-        ("expired", other_key),
-        ("withdrawn", other_mailbox),
-        ("paid", other_key),
-    ];
-    let status =
-        async |device: &Person, id| device.json(&["request-status", id]).await["status"].take();
-    for (id, to) in cases {
-        let life = if id == "expired" { "5" } else { "900" };
-        let made = shop
-            .json(&["request", "50", "--id", id, "--expires-in", life])
-            .await;
-        let link = made["uri"]
-            .as_str()
-            .unwrap()
-            .replace(&shop.address, &to.to_string());
-        // A wallet refuses a link that has expired, which a slow machine could make of this one.
-        let payment = link
-            .parse::<tally_wallet::PaymentRequest>()
-            .unwrap()
-            .payment(None)
-            .unwrap();
-        let payer = OpenWallet::open(&issuer.file, Options::default())
-            .await
-            .unwrap();
-        payer
-            .order(id.parse().unwrap(), tally_wallet::Action::Pay(payment))
-            .await
-            .unwrap();
-        payer.close().await;
-        if id == "withdrawn" {
-            shop.json(&["withdraw-request", id]).await;
-        }
-        let is_final = async || (id == "paid" || status(&shop, id).await == id).then_some(());
-        crate::harness::eventually(id, is_final).await;
-        let receipt = town.write("receipt", issuer.run(&["receipt", id]).await.success());
-        till.json(&["claim", "--receipt", &receipt]).await;
-    }
-    let printed = shop.run(&["watch", "--once"]).await.success();
-    assert_eq!(printed.matches(r#""late":true"#).count(), 2, "{printed}");
-    for device in [&shop, &till, &town.restore("restored", &shop).await] {
-        for (id, _) in cases {
-            assert_eq!(status(device, id).await, id);
-        }
-        assert_eq!(device.run(&["watch", "--once"]).await.success(), printed);
-        assert_eq!(device.money().await, [160, 0, 0]);
-    }
-}
-
-#[tokio::test]
 async fn watch_and_the_statement_go_on_past_a_note_that_only_another_device_could_read() {
     let (town, issuer) = Town::start().await;
     let shop = town.person("shop").await;

@@ -243,8 +243,7 @@ impl Step<'_> {
             return;
         };
         debug_assert!(record.consumed.len() == 1 && record.orders.is_empty());
-        let extension =
-            Extension::ClaimedNote(ClaimedNote::of(&entry.held, self.is_undelivered(entry)));
+        let extension = Extension::ClaimedNote(ClaimedNote::of(&entry.held));
         if !is_ruled && !extension.fits_in_a_claim() {
             let key = Alphanumeric.sample_string(rng, ROOM_KEY_BYTES);
             let own = self.core.keys.address_of(self.core.progress.generation);

@@ -2,15 +2,14 @@
 //!
 //! Any member could have written the dates in an annex, so only the note's own block counts. That may
 //! be in a store that is down. Until it comes, the note is like one that the mailbox has yet to show:
-//! a sync waits for it, and a payment does not. A note that its claim calls undelivered first waits for
-//! the mailbox, which may show that to be a lie.
+//! a sync waits for it, and a payment does not.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use tally_api::{Call, Cause, NotesPage, Refusal};
 
 use super::{
-    Change, Event, HeldNote, UndatedNote,
+    Change, Event, HeldNote,
     calls::{Lane, Question},
     paths::{block_of, positions},
     work::{Step, unsound},
@@ -21,8 +20,8 @@ const NOTES_TO_DATE: usize = 64;
 
 #[derive(Clone, Default)]
 pub(super) struct Undated {
-    /// By position.
-    notes: BTreeMap<u64, UndatedNote>,
+    /// By position, and with the dates of their annexes.
+    notes: BTreeMap<u64, Arc<HeldNote>>,
     is_unsaved: bool,
 }
 
@@ -31,16 +30,16 @@ impl Undated {
         self.notes.is_empty()
     }
 
-    pub fn all(&self) -> Vec<UndatedNote> {
+    pub fn all(&self) -> Vec<Arc<HeldNote>> {
         self.notes.values().cloned().collect()
     }
 
-    pub fn add(&mut self, note: UndatedNote) {
-        self.notes.insert(note.held.position, note);
+    pub fn add(&mut self, held: Arc<HeldNote>) {
+        self.notes.insert(held.position, held);
         self.is_unsaved = true;
     }
 
-    pub fn take(&mut self, position: u64) -> Option<UndatedNote> {
+    pub fn take(&mut self, position: u64) -> Option<Arc<HeldNote>> {
         (self.notes.remove(&position)).inspect(|_| self.is_unsaved = true)
     }
 
@@ -54,17 +53,7 @@ impl Undated {
 }
 
 impl Step<'_> {
-    pub fn dates_await_the_mailbox(&self) -> bool {
-        let progress = &self.core.progress;
-        let mut unread =
-            (self.work.undated.notes).range(progress.cursor.min(progress.old_cursor)..);
-        unread.any(|(_, it)| it.is_undelivered)
-    }
-
     pub fn ask_for_dates(&mut self) {
-        if self.dates_await_the_mailbox() {
-            return;
-        }
         let positions = self.work.undated.notes.keys().take(NOTES_TO_DATE);
         match Vec::from_iter(positions.copied()) {
             none if none.is_empty() => self.work.calls.cancel(Lane::Dates),
@@ -80,21 +69,15 @@ impl Step<'_> {
         }
         for (position, listed) in positions.into_iter().zip(&page.notes) {
             let block = block_of(&page.blocks, listed)?;
-            let Some(UndatedNote {
-                mut held,
-                is_undelivered,
-            }) = self.work.undated.take(position)
-            else {
+            let Some(mut held) = self.work.undated.take(position) else {
                 continue;
             };
             if listed.commitment != held.commitment {
                 return Err(self.start_over());
             }
             let dated = Arc::make_mut(&mut held);
-            dated.height = block.height;
-            if !is_undelivered {
-                (dated.time_ms, dated.clock_ms) = (block.time_ms, self.genesis().clock_at(block));
-            }
+            (dated.height, dated.time_ms) = (block.height, block.time_ms);
+            dated.clock_ms = self.genesis().clock_at(block);
             self.keep_claimed(held);
         }
         Ok(())
@@ -104,8 +87,8 @@ impl Step<'_> {
         match (&question.call, refusal.cause()) {
             // Its block may be gone for good, and no member must be able to stop the others by that.
             (Call::NotePaths(asked), Cause::NotHereYet) if question.failures > 0 => {
-                if let Some(note) = self.work.undated.take(asked[0]) {
-                    self.keep_claimed(note.held);
+                if let Some(held) = self.work.undated.take(asked[0]) {
+                    self.keep_claimed(held);
                 }
             }
             (_, cause) => {

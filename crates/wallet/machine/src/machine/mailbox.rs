@@ -15,7 +15,6 @@ use super::{
     calls::{Lane, Question},
     holds::Party,
     lost_addresses::Searches,
-    notes::Entry,
     paths::{Paths, block_of, positions},
     work::{Step, unsound},
 };
@@ -118,8 +117,7 @@ fn is_worth_keeping(note: &Note) -> bool {
 
 impl Step<'_> {
     pub fn read_mailbox(&mut self) {
-        let wants_page =
-            mem::take(&mut self.work.mailbox.wants_page) || self.dates_await_the_mailbox();
+        let wants_page = mem::take(&mut self.work.mailbox.wants_page);
         if !self.work.mailbox.is_subscribed() {
             self.work.calls.cancel(Lane::Subscription);
         }
@@ -325,16 +323,6 @@ impl Step<'_> {
                 });
             }
         }
-    }
-
-    /// Whether its receipt shows that the note is in another mailbox, or sealed to none of the account's keys.
-    pub fn is_undelivered(&self, entry: &Entry) -> bool {
-        let (keys, account) = (&self.core.keys, self.core.keys.account());
-        entry.output.as_ref().is_some_and(|it| {
-            let opens = |secret| Note::open(secret, &account, &it.commitment, &it.sealed).is_ok();
-            let is_listed = [keys.tag(), keys.tag().mailbox_of(&account)].contains(&it.tag);
-            !(is_listed && (keys.sealing_secrets(self.core.progress.generation).iter()).any(opens))
-        })
     }
 
     pub fn unseal_with_known_keys(&self, notes: &[LedgerNote]) -> Vec<Option<Note>> {

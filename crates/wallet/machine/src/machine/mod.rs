@@ -414,23 +414,16 @@ impl Wallet {
     }
 
     /// Claims a note whose opening came some other way than through the mailbox. It is saved only with
-    /// its claim. The caller must not give one that has been consumed or lost. If its `output` shows that
-    /// no mailbox can bring it, every device dates it by that claim.
-    pub fn claim_opened(
-        &mut self,
-        genesis: &Genesis,
-        held: HeldNote,
-        output: Option<tally_protocol::Output>,
-    ) {
+    /// its claim. The caller must not give one that has been consumed or lost.
+    pub fn claim_opened(&mut self, genesis: &Genesis, held: HeldNote) {
         let (account, position) = (self.account(), held.position);
         let is_new = self.core.notes.get(position).is_none();
         self.core
             .notes
             .insert(genesis, account, Arc::new(held), true);
-        self.core.notes.update(position, |it| {
-            it.is_from_receipt |= is_new;
-            it.output = output.map(Arc::new);
-        });
+        self.core
+            .notes
+            .update(position, |it| it.is_from_receipt |= is_new);
         self.work.get_or_insert_default();
     }
 

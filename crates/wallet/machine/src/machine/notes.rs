@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use tally_protocol::{AccountId, ChainTime, Genesis, Hash, Output};
+use tally_protocol::{AccountId, ChainTime, Genesis, Hash};
 
 use super::{HeldNote, holds::Party};
 
@@ -24,8 +24,6 @@ pub(super) struct Entry {
     pub due: bool,
     /// The mailbox has not shown it. It is claimed by itself, so that the record has room for it.
     pub is_from_receipt: bool,
-    /// Such a note as the ledger has it, by its receipt.
-    pub output: Option<Arc<Output>>,
     /// An attempt of the chain consumes it.
     pub taken: bool,
     /// Proved spent at this height. By whom is known once the account is read up to there.
@@ -99,7 +97,6 @@ impl Notes {
             reclaim_ms: moment.map_or(u64::MAX, u64::from),
             due,
             is_from_receipt: false,
-            output: None,
             taken: false,
             spent_at: None,
             held,

@@ -241,7 +241,7 @@ pub enum Change {
     Note(Arc<HeldNote>),
     NoteLost(u64),
     /// Replaces [`Saved::undated`].
-    Undated(Vec<UndatedNote>),
+    Undated(Vec<Arc<HeldNote>>),
     /// Nobody consumed the hold at this position before its expiry.
     HoldExpired(u64),
     /// Takes back every `Settled`, `Note`, `NoteLost` and `HoldExpired` so far: the chain has lost blocks.
@@ -266,14 +266,7 @@ pub struct Saved {
     pub consumed_ahead: Vec<u64>,
     /// Consumed notes whose dates are only a member's word, by rising position. Each is still to come
     /// as a [`Change::Note`].
-    pub undated: Vec<UndatedNote>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct UndatedNote {
-    /// With the dates of its annex, or of its claim if that calls it undelivered.
-    pub held: Arc<HeldNote>,
-    pub is_undelivered: bool,
+    pub undated: Vec<Arc<HeldNote>>,
 }
 
 /// [`Progress`] as a version 1 wallet stored it.

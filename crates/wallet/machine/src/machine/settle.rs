@@ -7,7 +7,7 @@ use tally_kernel::{AccountState, Condition, Note};
 use tally_protocol::{CheckedReceipt, Intent};
 
 use super::{
-    BlockMark, Change, Done, Event, HeldNote, Settled, UndatedNote,
+    BlockMark, Change, Done, Event, HeldNote, Settled,
     chain::Serial,
     orders::Pending,
     work::{Step, unsound},
@@ -177,22 +177,14 @@ impl Step<'_> {
             self.work.withdraw(self.core, &key);
         }
         self.core.show_voids_to_tries(&settled, &cancels, clock_ms);
-        let is_undelivered = (opened.record.extension).is_some_and(|it| it.is_undelivered_note());
-        self.consume_notes(&settled, is_undelivered);
+        self.consume_notes(&settled);
         self.forget_stamped_sales(&settled);
-        let claimed = opened.claimed.map(|held| match is_undelivered {
-            true => self.dated_by_claim(&held, &settled),
-            false => held,
-        });
-        match claimed {
+        match opened.claimed {
             Some(mut held) if checked.is_some() => {
                 // The annex's date stays if the note's block is gone, and the claim came no sooner.
                 Arc::make_mut(&mut held).time_ms =
                     held.time_ms.min(settled.receipt.header().time_ms);
-                self.work.undated.add(UndatedNote {
-                    held,
-                    is_undelivered,
-                });
+                self.work.undated.add(held);
             }
             Some(held) => self.save(Change::Note(held)),
             None => {}
@@ -240,25 +232,12 @@ impl Step<'_> {
         }
     }
 
-    /// Until its claim, no device could know of the note, and any may have called its request expired.
-    fn dated_by_claim(&self, held: &HeldNote, claim: &Settled) -> Arc<HeldNote> {
-        let block = claim.receipt.header();
-        Arc::new(HeldNote {
-            time_ms: block.time_ms,
-            clock_ms: self.genesis().clock_at(block),
-            ..held.clone()
-        })
-    }
-
-    fn consume_notes(&mut self, settled: &Arc<Settled>, is_called_undelivered: bool) {
+    fn consume_notes(&mut self, settled: &Arc<Settled>) {
         for &position in &settled.consumed {
             if position >= self.core.progress.cursor {
                 self.core.notes.consume_ahead(position);
             }
-            if let Some(mut entry) = self.core.notes.remove(position) {
-                if is_called_undelivered && self.is_undelivered(&entry) {
-                    entry.held = self.dated_by_claim(&entry.held, settled);
-                }
+            if let Some(entry) = self.core.notes.remove(position) {
                 if entry.is_from_receipt {
                     self.save(Change::Note(entry.held.clone()));
                 }

@@ -15,7 +15,6 @@ use crate::{Action, HeldNote, Key, MAX_KEY_BYTES};
 
 /// Unicode reserves it for a program's own use, so no text has it.
 pub(super) const MARK: char = '\u{fdd0}';
-const PART_BYTES: usize = MAX_KEY_BYTES - MARK.len_utf8();
 
 /// A reader that does not know a kind takes its parts for voids, as 0.4.0 does.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,10 +34,6 @@ pub(crate) struct ClaimedNote {
     /// Its recipient is the transaction's account, and is left out.
     #[borsh(serialize_with = "write_note", deserialize_with = "read_note")]
     note: Note,
-    /// No mailbox shows it, so it is dated by its claim. That is written as a first part that is one
-    /// character short, which takes no room, and which release 0.5.0 reads as any other.
-    #[borsh(skip)]
-    is_undelivered: bool,
 }
 
 fn write_note(note: &Note, out: &mut impl io::Write) -> io::Result<()> {
@@ -53,13 +48,12 @@ fn read_note(input: &mut impl io::Read) -> io::Result<Note> {
 }
 
 impl ClaimedNote {
-    pub fn of(held: &HeldNote, is_undelivered: bool) -> Self {
+    pub fn of(held: &HeldNote) -> Self {
         Self {
             height: held.height,
             time_ms: held.time_ms,
             clock_ms: held.clock_ms,
             note: held.note.clone(),
-            is_undelivered,
         }
     }
 
@@ -90,15 +84,9 @@ impl ClaimedNote {
 }
 
 impl Extension {
-    pub fn is_undelivered_note(&self) -> bool {
-        matches!(self, Self::ClaimedNote(it) if it.is_undelivered)
-    }
-
     pub(super) fn parts(&self) -> Vec<Key> {
         let text = BASE64.encode(encode(self));
-        let first_bytes = PART_BYTES - usize::from(self.is_undelivered_note());
-        let (first, rest) = text.as_bytes().split_at(first_bytes.min(text.len()));
-        let parts = iter::once(first).chain(rest.chunks(PART_BYTES));
+        let parts = text.as_bytes().chunks(MAX_KEY_BYTES - MARK.len_utf8());
         let part = |it| Key::new(&format!("{MARK}{}", String::from_utf8_lossy(it)));
         Vec::from_iter(parts.map(|it| part(it).expect("it is short and plain")))
     }
@@ -112,13 +100,8 @@ impl Extension {
         let parts = orders[first..]
             .iter()
             .map(|(key, _)| &key.as_str()[MARK.len_utf8()..]);
-        let starts_short = parts.clone().next()?.len() < PART_BYTES;
-        let text = String::from_iter(parts);
-        let mut extension = borsh::from_slice(&BASE64.decode(text).ok()?).ok()?;
-        if let Self::ClaimedNote(it) = &mut extension {
-            // No note fits in one part.
-            it.is_undelivered = starts_short;
-        }
+        let text = Some(String::from_iter(parts)).filter(|it| !it.is_empty())?;
+        let extension = borsh::from_slice(&BASE64.decode(text).ok()?).ok()?;
         orders.truncate(first);
         Some(extension)
     }

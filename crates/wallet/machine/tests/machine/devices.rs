@@ -330,7 +330,7 @@ fn every_device_reads_a_note_of_any_length_in_the_one_transaction_that_claims_it
         world.finish(&mut [&mut payer]);
         let held = world.restore(50).notes().next().unwrap().clone();
         world.chain.garble_note(0);
-        shop.claim_opened(world.chain.genesis(), (*held).clone(), None);
+        shop.claim_opened(world.chain.genesis(), (*held).clone());
         world.finish(&mut [&mut shop]);
         assert_eq!(shop.attempts().len(), 1);
         assert_eq!(world.notes_made(), 1 + u64::from(is_full || memo > 100));
@@ -341,35 +341,6 @@ fn every_device_reads_a_note_of_any_length_in_the_one_transaction_that_claims_it
             assert!(device.store.voided.is_empty());
         }
         assert_eq!(till.balance() + till.notes().count() as u64, 1);
-    }
-}
-
-#[test]
-fn a_note_that_no_mailbox_shows_is_dated_by_its_claim_on_every_device() {
-    for (memo, is_full) in (0..=MAX_MEMO_BYTES).flat_map(|it| [(it, false), (it, true)]) {
-        let mut world = World::new();
-        let (mut payer, mut shop) = (world.device(0), world.device(50));
-        let payment = Payment {
-            memo: "m".repeat(memo),
-            return_address: is_full,
-            reclaim_after: is_full.then_some(1000),
-            ..Payment::new(shop.address(), 1)
-        };
-        world.order(&mut payer, "k", Action::Pay(payment));
-        world.finish(&mut [&mut payer]);
-        let held = world.restore(50).notes().next().unwrap().clone();
-        world.chain.garble_note(0);
-        let mut garbled = held.note.seal(&shop.address()).unwrap();
-        garbled.sealed.reverse();
-        shop.claim_opened(world.chain.genesis(), (*held).clone(), Some(garbled));
-        world.finish(&mut [&mut shop]);
-
-        assert!(is_full || world.notes_made() == 1 + u64::from(memo > 100));
-        let (saved, till) = (&shop.store.history[&0], world.restore(50));
-        assert_eq!(till.store.history[&0], *saved);
-        assert!(saved.time_ms > held.time_ms && saved.clock_ms > held.clock_ms);
-        assert_eq!((saved.height, &saved.note), (held.height, &held.note));
-        assert!(till.store.voided.is_empty());
     }
 }
 

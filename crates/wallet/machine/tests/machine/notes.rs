@@ -287,7 +287,7 @@ fn a_note_that_was_claimed_from_a_receipt_is_not_claimed_again_from_the_mailbox(
     let (mut payer, mut payee) = (world.device(0), world.device(1));
     world.pay(&mut payer, "k", payee.address(), 5);
     let held = (**world.restore(1).notes().next().unwrap()).clone();
-    payee.claim_opened(world.chain.genesis(), held, None);
+    payee.claim_opened(world.chain.genesis(), held);
     world.finish(&mut [&mut payee]);
     payee.claim();
     world.finish(&mut [&mut payee]);

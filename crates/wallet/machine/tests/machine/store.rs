@@ -17,7 +17,7 @@ pub struct Store {
     /// With their order of arrival.
     orders: BTreeMap<Key, (u64, OpenOrder)>,
     cancels: Vec<SentCancel>,
-    undated: Vec<tally_wallet_machine::UndatedNote>,
+    undated: Vec<Arc<HeldNote>>,
     changes: u64,
     notes: BTreeMap<u64, Arc<HeldNote>>,
     consumed: BTreeSet<u64>,

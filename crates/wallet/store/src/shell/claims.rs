@@ -71,7 +71,7 @@ impl OpenWallet {
             let wanted = Wanted::One(held.commitment);
             driver
                 .wallet
-                .claim_opened(driver.handles.headers.genesis(), held, Some(paid.output));
+                .claim_opened(driver.handles.headers.genesis(), held);
             Ok(wanted)
         });
         match claimed.await? {

@@ -1,11 +1,13 @@
 //! The payments that the account has claimed.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use tally_kernel::Address;
 use tally_protocol::{AccountId, Hash};
 
 use super::{Book, history::split_memo_of, requests::Judge, unpack};
-use crate::{Error, HeldNote, UndatedNote, hold_id};
+use crate::{Error, HeldNote, hold_id};
 
 pub(super) const UNDATED: &str = "undated notes";
 
@@ -21,7 +23,6 @@ pub struct Incoming {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub payer: Option<AccountId>,
     pub height: u64,
-    /// The date of that block, or of its claim if it was sealed wrongly.
     pub time_ms: u64,
     pub position: u64,
     pub note: Hash,
@@ -32,7 +33,7 @@ pub struct Incoming {
     pub requested_amount: Option<u64>,
     /// It is less than that, so it does not settle the request. `None` if the terms are not known.
     pub underpaid: Option<bool>,
-    /// It is dated past the expiry, so it does not settle the request. `None` as above.
+    /// Its block is dated past the expiry, so it does not settle the request. `None` as above.
     pub late: Option<bool>,
     /// The payment that had settled that request already. Where the amount asked for is not known,
     /// it is the first that paid at least as much as this one.
@@ -127,14 +128,14 @@ impl Book {
         Ok(rows.collect::<Result<_, _>>()?)
     }
 
-    pub(super) fn undated_notes(&self) -> Result<Vec<UndatedNote>, Error> {
+    pub(super) fn undated_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
         Ok(self.optional_setting(UNDATED)?.unwrap_or_default())
     }
 
     /// Every note before this position is in the file, if the mailbox or a claim's record shows it.
     pub(crate) fn read_up_to(&self) -> Result<u64, Error> {
         let (progress, undated) = (self.progress()?, self.undated_notes()?);
-        let dated_up_to = undated.first().map_or(u64::MAX, |it| it.held.position);
+        let dated_up_to = undated.first().map_or(u64::MAX, |it| it.position);
         Ok(progress.cursor.min(progress.old_cursor).min(dated_up_to))
     }
 }

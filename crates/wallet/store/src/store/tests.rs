@@ -129,18 +129,17 @@ fn no_reader_goes_past_a_note_that_waits_for_its_dates() {
         old_cursor: u64::MAX,
         ..Default::default()
     });
-    let waiting = vec![crate::UndatedNote {
-        held: undated.clone(),
-        is_undelivered: false,
-    }];
-    let waits = Change::Undated(waiting.clone());
+    let waits = Change::Undated(vec![undated.clone()]);
     let mut store = Store::open(&path, None).unwrap();
     store.apply(&[Change::Note(later), waits, read]).unwrap();
     drop(store);
 
     let mut store = Store::open(&path, None).unwrap();
     assert_eq!(store.book.arrivals(None, 10).unwrap(), []);
-    assert_eq!(store.load().unwrap().undated, waiting);
+    assert_eq!(
+        store.load().unwrap().undated,
+        std::slice::from_ref(&undated)
+    );
     let dated = [Change::Note(undated), Change::Undated(Vec::new())];
     store.apply(&dated).unwrap();
     assert_eq!(store.book.arrivals(None, 10).unwrap().len(), 2);

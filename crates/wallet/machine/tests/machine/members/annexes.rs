@@ -382,51 +382,6 @@ fn a_claimed_note_that_is_lost_before_it_is_dated_stops_no_device() {
 }
 
 #[test]
-fn a_members_word_that_a_note_is_undelivered_counts_only_if_the_mailbox_bears_it_out() {
-    for is_true in [false, true] {
-        let mut world = World::new();
-        let (mut owner, kit) = world.open_shop();
-        let (mut clerk, mut customer) = (world.join(&kit, CLERK), world.device(CUSTOMER));
-        let payment = Payment {
-            memo: "m".repeat(tally_kernel::MAX_MEMO_BYTES),
-            return_address: true,
-            reclaim_after: Some(1000),
-            ..Payment::new(clerk.address(), 5)
-        };
-        world
-            .try_order(&mut customer, "sale", Action::Pay(payment))
-            .unwrap();
-        let held = HeldNote::clone(world.restore(0).notes().next().unwrap());
-        if is_true {
-            world.chain.garble_note(held.position as usize);
-        }
-        let mut garbled = held.note.seal(&clerk.address()).unwrap();
-        garbled.sealed.reverse();
-        clerk.claim_opened(world.chain.genesis(), held.clone(), Some(garbled));
-        world.finish(&mut [&mut clerk]);
-
-        owner.network = Box::new(|call| match call {
-            Call::Notes { .. } => Fate::Swallow,
-            _ => Fate::Deliver,
-        });
-        owner.sync();
-        world.exchange(&mut owner);
-        assert_eq!(owner.progress().state, clerk.progress().state);
-        assert!(!owner.store.history.contains_key(&held.position));
-        let mut owner = owner.restarted();
-        world.finish(&mut [&mut owner]);
-        let saved = &owner.store.history[&held.position];
-        match is_true {
-            true => {
-                assert_eq!(*saved, clerk.store.history[&held.position]);
-                assert!(saved.time_ms > held.time_ms && saved.height == held.height);
-            }
-            false => assert_eq!(**saved, held),
-        }
-    }
-}
-
-#[test]
 fn false_key_boxes_do_not_swell_a_request_for_a_recovery() {
     let (mut world, rng) = (World::new(), &mut ChaCha8Rng::seed_from_u64(0));
     let (_, kit) = world.open_shop();
