@@ -3,6 +3,7 @@
 One file for each bug that was fixed or tried: who found it, its cause, the fix, the wrong guesses, its test and its cost. Each is named for the test that found it.
 [The known issues](../../docs/known-issues.md) lists those that are still open, and [the journal's index](../README.md#bugs) has the tests and reviews of the fixes.
 
+- H13: [Gateways said `accepted` for 20 s with no block](H13-accepted-with-no-block.md)
 - accept-1: [A starved gateway accepted connections slowly, even closed ones](accept-1-starved-gateway-accepts-connections-slowly.md)
 - admin-1: [A repeated `replicas move` writes a folder that cannot start](admin-1-repeated-move-keeps-an-unnamed-key.md)
 - admin-2: [After a resume that was cut off, replaced keys proved blocks above the tip](admin-2-cut-off-resume-leaves-replaced-keys-valid.md)
@@ -205,7 +206,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - cobalt-1: [Witnesses never call added replicas, and a resume undoes a freeze](cobalt-1-witnesses-never-call-added-replicas.md)
 - cobalt-2: [A rollback in the middle of a move of the store is served for a moment](cobalt-2-rollback-in-the-middle-of-a-move-of-the-store-is-served.md)
 - cobalt-3: [A witnessed freeze is dropped with no alarm if its officer has been revoked](cobalt-3-witnessed-freeze-of-a-revoked-officer-is-dropped-with-no-alarm.md)
-- cobalt-4: [A snapshot that holds 0.5.0 believes a retired notary (open)](cobalt-4-snapshot-with-0.5.0-believes-a-retired-notary.md)
+- cobalt-4: [A snapshot that holds 0.5.0 believes a retired notary](cobalt-4-snapshot-with-0.5.0-believes-a-retired-notary.md)
 - cobalt-5: [A move in which every replica is emptied retires no notary (open)](cobalt-5-move-by-emptying-every-replica-retires-no-notary.md)
 - coda-1: [A gateway with no backlog promises while another's is moving](coda-1-a-gateway-with-no-backlog-still-promises.md)
 - core-1: [One flipped bit in the leader's checkpoint kept every other replica from being rebuilt](core-1-damaged-checkpoint-is-sent.md)
@@ -269,7 +270,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](finale-2-removing-named-replicas-stops-sound-ones.md)
 - fjord-1: [A standby's hung disk keeps `credential revoke officer-N` and `tier base` waiting without end](fjord-1-standbys-hung-disk-keeps-an-officers-revocation-waiting-for-ever.md)
 - fjord-2: [After every machine restarts, one gateway that stays down delays all receipts by 10 s (open)](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md)
-- fjord-3: [A read that takes about 5 s to cross a slow link is refused every time (open)](fjord-3-read-that-takes-5-s-on-a-slow-link-is-always-refused.md)
+- fjord-3: [A read that takes about 5 s to cross a slow link is refused every time](fjord-3-read-that-takes-5-s-on-a-slow-link-is-always-refused.md)
 - fjord-4: [With no checkpoint yet, a replica's own first amendment counts as the operator's order, and the clock leaps past accepted payments](fjord-4-replicas-own-first-amendment-counts-as-the-operators-order-and-the-clock-leaps.md)
 - flow-1: [A payment was accepted while a sent ancestor had a rival](flow-1-sent-child-forgets-its-parents-rival.md)
 - flow-2: [A standby kept the descendants of a job that had lost](flow-2-standby-keeps-the-descendants-of-a-lost-job.md)
@@ -287,13 +288,12 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - gateway-12: [A burst passed the limit on bad witnesses](gateway-12-burst-passes-the-limit-on-bad-witnesses.md)
 - gateway-13: [When a queue moved, an account's first payment was put behind its second](gateway-13-first-tap-loses-its-place.md)
 - gorse-1: [A forced resume passes over a healthy store, and loses what its backup holds](gorse-1-forced-resume-passes-over-a-healthy-store-and-loses-what-its-backup-holds.md)
-- gorse-2: [Going back to 0.5.0 after a move of the store reads every disk as lost (open)](gorse-2-going-back-to-0-5-0-after-a-move-reads-every-disk-as-lost.md)
-- gorse-3: [A snapshot from before a replaced store resumes only by giving up the backups (open)](gorse-3-snapshot-from-before-a-replaced-store-resumes-only-by-giving-up-backups.md)
+- gorse-2: [Going back to 0.5.0 after a move of the store reads every disk as lost](gorse-2-going-back-to-0-5-0-after-a-move-reads-every-disk-as-lost.md)
+- gorse-3: [A snapshot from before a replaced store resumes only by giving up the backups](gorse-3-snapshot-from-before-a-replaced-store-resumes-only-by-giving-up-backups.md)
 - grocer-1: [`history --csv` read the passphrase twice](grocer-1-statement-reads-the-passphrase-twice.md)
 - grocer-2: [On a slow link, the statement failed while it waited for a note's block](grocer-2-statement-waits-for-a-block.md)
 - grocer-3: [`pay_request` made a new try under the link's key, not the caller's](grocer-3-pay-request-still-drops-the-key.md)
 - grocer-4: [After the update, reads wait for an old cancel's mark while the provers are down](grocer-4-reads-wait-for-old-marks.md)
-- H13: [Gateways said `accepted` for 20 s with no block](H13-accepted-with-no-block.md)
 - harbor-1: [Halfway through a pair's upgrade, a confirmed withdrawal is unknown to the partner](harbor-1-old-partner-never-learns-of-a-withdrawal.md)
 - harbor-2: [A loss of blocks undoes a confirmed withdrawal in the file that made it](harbor-2-loss-of-blocks-undoes-a-withdrawal.md)
 - harbor-3: [The repeat after a 503 confirms a later expiry that the pair then drops](harbor-3-repeat-confirms-an-expiry-that-the-partner-lacks.md)
@@ -303,18 +303,18 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - harbor-7: [The two servers of a pair disagree on `lost_payments`, if only one had read and closed the period](harbor-7-pair-disagrees-on-lost-payments-of-a-closed-period.md)
 - harbor-8: [On a pair, a key reads `failed` while its cancel waits, and the payment then commits](harbor-8-key-reads-failed-while-its-cancel-waits.md)
 - health-1: [`/health` failed while the ledger was only slow](health-1-health-fails-while-the-ledger-is-only-slow.md)
-- heron-1: [A claim from a receipt stops a ruled account's other devices while the store is down (open)](heron-1-receipt-claim-stops-other-devices-payments-while-the-store-is-down.md)
-- heron-2: [A lost veto of a frozen account is tried only once, and the vetoed heir takes the money (open)](heron-2-lost-veto-is-not-made-again-after-one-try-expires.md)
+- heron-1: [A claim from a receipt stops a ruled account's other devices while the store is down](heron-1-receipt-claim-stops-other-devices-payments-while-the-store-is-down.md)
+- heron-2: [A lost veto of a frozen account is tried only once, and the vetoed heir takes the money](heron-2-lost-veto-is-not-made-again-after-one-try-expires.md)
 - heron-3: [A stolen `pay` key's monthly hold passes for the owner's order though it is days off (open)](heron-3-stolen-clerks-monthly-hold-is-days-off-what-was-ordered.md)
 - history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](history-1-twin-checkpoint-file.md)
 - history-2: [A rolling restart during a backlog dropped accepted payments](history-2-rolling-restart-drops-accepted.md)
 - holds-offline-new-hold-is-not-found.md: [A new hold was `not_found` on a busy machine](holds-offline-new-hold-is-not-found.md)
 - inputs-1: [A search for inputs that make a server panic](inputs-1-search-for-panics.md)
-- ivory-1: [`payout` refuses a payroll that it used to pay (open)](ivory-1-payout-refuses-a-payroll-that-it-can-pay.md)
-- ivory-2: [A long payroll still passes the check of funds, and stops after its first rows (open)](ivory-2-long-payroll-passes-the-check-and-stops-at-the-cap.md)
+- ivory-1: [`payout` refuses a payroll that it used to pay](ivory-1-payout-refuses-a-payroll-that-it-can-pay.md)
+- ivory-2: [A long payroll still passes the check of funds, and stops after its first rows](ivory-2-long-payroll-passes-the-check-and-stops-at-the-cap.md)
 - ivory-3: [Of two commands that start together after a crash, one fails with "No such file or directory"](ivory-3-second-command-after-a-crash-finds-no-journal.md)
-- ivory-4: [Two commands that start together play a crashed file's journal into the backup (open)](ivory-4-two-commands-at-once-play-the-journal-into-a-backup.md)
-- ivory-5: [Maple-1 remains for a file of 0.5.0 that the new release has only made requests with (open)](ivory-5-backup-of-a-file-of-0.5.0-is-still-ruined-by-the-journal.md)
+- ivory-4: [Two commands that start together play a crashed file's journal into the backup](ivory-4-two-commands-at-once-play-the-journal-into-a-backup.md)
+- ivory-5: [Maple-1 remains for a file of 0.5.0 that the new release has only made requests with](ivory-5-backup-of-a-file-of-0.5.0-is-still-ruined-by-the-journal.md)
 - jolt-1: [An accepted payment lost to a claim that its gateway had taken back](jolt-1-accepted-payment-loses-to-a-claim-that-its-gateway-took-back.md)
 - jolt-2: [A payment was accepted though its nonce was already taken](jolt-2-payment-is-accepted-though-its-nonce-is-already-taken.md)
 - jolt-3: [A leader whose link dropped large packets kept the lead](jolt-3-leader-whose-link-drops-large-packets-stops-every-payment.md)
@@ -346,6 +346,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - lantern-3: [`backup resume --also-revoke` of a stolen gateway tells no wallet, and `tally status` keeps failing](lantern-3-also-revoke-leaves-wallets-with-the-stolen-gateway.md)
 - lantern-4: [A gateway that started while it was cut off kept its callers](lantern-4-gateway-that-starts-cut-off-fails-audit-and-find.md)
 - lantern-5: [A removal takes the only replicas that have the old blocks](lantern-5-remove-takes-the-only-replicas-that-have-the-old-blocks.md)
+- larch-1: [One replica's wrong date ended every accepted payment when the replicas' machines restarted](larch-1-one-wrong-date-ends-accepted-payments-at-a-restart.md)
+- larch-2: [After a take-over, an accepted payment expired behind a parent with a later deadline](larch-2-accepted-payment-expires-behind-a-parent-with-a-later-deadline.md)
+- larch-3: [A block from before an outage reset a gateway's count, so the clock leapt past accepted payments](larch-3-late-block-resets-a-gateways-count.md)
 - last-1: [A control from a second folder makes the resume drop a freeze](last-1-second-folder-makes-a-resume-drop-a-freeze.md)
 - last-2: [A resume lifts a freeze that another folder ordered later](last-2-resume-lifts-a-later-freeze.md)
 - last-3: [A killed replica's backup is pruned or passed over for one that holds less](last-3-killed-replicas-backup-is-passed-over.md)
@@ -411,11 +414,19 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - merchant-22: [A hundred odd memos jammed the webhook](merchant-22-memos-jam-webhooks.md)
 - merchant-23: [A reusable link had no check](merchant-23-reusable-link-has-no-check.md)
 - merchant-24: [A payroll's guards let through a second currency and decimal commas](merchant-24-payroll-guards-let-through.md)
+- moss-2: [The repeat of a `recover start` that was cut off said `forbidden`](moss-2-repeat-of-recover-start-is-refused.md)
+- moss-3: [A guardian could not say whose recovery it approved](moss-3-guardian-cannot-say-whose-recovery-it-approves.md)
+- moss-6: [An approver who may pay alone signed a payment that was made reclaimable](moss-6-lone-approver-signs-a-payment-that-was-made-reclaimable.md)
+- nettle-1: [A replay of lost orders thawed frozen accounts for a moment](nettle-1-replay-thaws-frozen-accounts-for-a-moment.md)
+- nettle-2: [A witness's lost revocation ends the new holder of a name (open)](nettle-2-lost-revocation-ends-the-new-holder-of-a-name.md)
+- nettle-3: [A question from the operator's folder spread a lost charter](nettle-3-operators-question-spreads-a-lost-charter.md)
+- nettle-4: [`backup save` was refused for good once old blocks were given up](nettle-4-save-is-refused-after-old-blocks-are-given-up.md)
 - notary-1: [A forced resume left revocations and freezes undone](notary-1-forced-resume-undoes-restrictions.md)
 - notary-2: [A notary that was lost got its tips back a minute before its orders](notary-2-tips-return-before-orders.md)
 - notary-3: [A revoked officer's old freeze stopped a resume](notary-3-revoked-officer-stops-a-resume.md)
 - notary-4: [Real replicas served from a drill's data](notary-4-drills-data-is-served.md)
 - notary-5: [Nobody was served once no archive had the notary's tip](notary-5-no-archive-has-the-tip.md)
+- notary-6: [A visit founds a mount point that is laid bare between two of its calls](notary-6-visit-founds-a-mount-point-that-was-just-laid-bare.md)
 - opening-1: [The register's opening undid a later control](opening-1-the-opening-undid-a-later-control.md)
 - operator-1: [After a network shrank, a new folder could not start](operator-1-moved-replica-cannot-start.md)
 - operator-2: [A rebuilt replica waited for ever for replicas that were up](operator-2-rebuilt-replica-waits-for-ever.md)
@@ -434,7 +445,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - operator-15: [A replaced dispatcher keeps its links](operator-15-replaced-dispatcher-keeps-its-links.md)
 - outage-1: [A payment that is accepted just as an outage begins can expire in it](outage-1-payment-accepted-as-an-outage-begins-expires-in-it.md)
 - pair-1: [A pair's old file drops a confirmed expiry, or misses a closing](pair-1-old-file-drops-a-confirmed-expiry-or-misses-a-closing.md)
-- pair-2: [A server that leads on a backup drops a confirmed expiry (open)](pair-2-leader-on-a-backup-drops-a-confirmed-expiry.md)
+- pair-2: [A server that leads on a backup drops a confirmed expiry](pair-2-leader-on-a-backup-drops-a-confirmed-expiry.md)
+- pair-tests: [A pair's tests took a new leader for settled](pair-tests-took-a-new-leader-for-settled.md)
 - payer-1: [After the upgrade, a cut-off payout's rows were called cancelled](payer-1-upgrade-cancels-withdrawn-rows.md)
 - payer-2: [A payroll was refused for a month in its memo](payer-2-month-in-the-memo.md)
 - peak-1: [A claim that falls due gives the whole pool to the chain below it](peak-1-due-claim-lets-its-chain-starve-payments.md)
@@ -553,7 +565,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - rescue-12: [A lost base tier comes back over a newer one, at an unrelated command](rescue-12-an-older-lost-tier-overrules-a-newer-one.md)
 - rescue-13: [A drill from the running replicas' store fails if its restores outlast seven backups](rescue-13-a-drill-from-a-live-store-fails-once-its-backup-is-pruned.md)
 - rescue-14: [A freeze or ceiling that the leader puts back is shown as in force, but stops nothing](rescue-14-a-reinstated-freeze-is-listed-but-not-enforced.md)
-- restart-1: [A voided order is called cancelled after a restart (open)](restart-1-voided-order-is-called-cancelled.md)
+- restart-1: [A voided order is called cancelled after a restart](restart-1-voided-order-is-called-cancelled.md)
 - return-1: [A returning dispatcher promises new payments before its backlog has come](return-1-a-returning-dispatcher-promises-before-its-backlog-comes.md)
 - revive-1: [Rolled-back replicas serve while the leader waits for the operator's date](revive-1-rollback-served-during-the-wait-for-the-date.md)
 - revive-2: [After a rollback to busy snapshots, the resume refuses a newer backup](revive-2-resume-refuses-a-backup-after-busy-snapshots.md)
@@ -606,6 +618,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - shop-9: [Overdrafts made a batch's affordable payments give up](shop-9-overdrafts-starve-a-batch.md)
 - shop-10: [Another account's cursor is accepted](shop-10-another-accounts-cursor.md)
 - shop-11: [`receipt` printed a lost payment's receipt](shop-11-receipt-of-a-lost-payment.md)
+- stamp-1: [A lost thaw outranked a freeze that was ordered before the first new block](stamp-1-lost-thaw-outranks-a-freeze-that-is-ordered-before-the-first-new-block.md)
 - starved-1: [On a busy machine, a gateway did not serve for 6.9 s](starved-1-gateway-did-not-serve-for-7-s.md)
 - steward-1: [A prover whose new key is revoked keeps taking jobs](steward-1-revoked-prover-keeps-taking-jobs.md)
 - steward-2: [A stale copy hands out old keys, or leaves nodes out](steward-2-a-stale-copy-hands-out-old-keys.md)
@@ -692,7 +705,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - trail-34: [A later certificate was refused as older](trail-34-later-tier-certificate-is-refused-as-older.md)
 - trail-35: [An account that had used its 255 rotations could not be recovered](trail-35-account-that-has-used-its-rotations-cannot-be-recovered.md)
 - turns-1: [A payment waited over 3 s before it was even built](turns-1-payment-waits-seconds-to-be-built.md)
-- turns-2: [A claim puts off a payment's turn (open)](turns-2-claim-puts-off-a-payments-turn.md)
+- turns-2: [A claim puts off a payment's turn](turns-2-claim-puts-off-a-payments-turn.md)
 - twins-1: [A job hears `accepted` while its own gateway holds the rival that beats it](twins-1-accepted-beside-a-later-unchecked-rival.md)
 - twins-2: [A payment on many claims hears `accepted` before the pool has spaced them out](twins-2-payment-on-claims-is-accepted-before-their-quotes.md)
 - twins-3: [Accepted twins are charged apart again after their dispatcher is killed](twins-3-twins-part-again-when-their-dispatcher-dies.md)
@@ -726,4 +739,4 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - walnut-5: [A device redoes a removal that its owner had since undone](walnut-5-device-redoes-a-removal-that-its-owner-had-undone.md)
 - warden-1: [`--finish` after a cut-off first step, and stolen nodes that lie](warden-1-finish-and-stolen-nodes.md)
 - watch-1: [A watcher passed over a note that came before its rotation](watch-1-note-before-its-rotation.md)
-- withdraw-1: [A new account whose only note is over its cap cannot withdraw a request (open)](withdraw-1-new-account-over-its-cap-cannot-withdraw.md)
+- withdraw-1: [A new account whose only note is over its cap cannot withdraw a request](withdraw-1-new-account-over-its-cap-cannot-withdraw.md)
