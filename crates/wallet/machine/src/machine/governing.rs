@@ -51,6 +51,8 @@ pub(super) enum Claims {
         why: Forbidden,
         /// A void was refused. A refused claim, as under a balance cap, must not hold up a cancel.
         covers_voids: bool,
+        /// The refusal holds for orders that were given up to this call.
+        as_of: CallId,
     },
 }
 
@@ -379,6 +381,28 @@ impl Step<'_> {
         }
     }
 
+    /// Why claims on the state with this nonce are refused, for an order that was given at the call
+    /// `since`. An older refusal is lifted, so that the claim is tried again.
+    pub fn refusal_of_claims_as_of(&mut self, nonce: u64, since: CallId) -> Option<Forbidden> {
+        if let Claims::Forbidden {
+            nonce: on,
+            why,
+            covers_voids,
+            as_of,
+            ..
+        } = self.work.account.governing.claims
+            && on == nonce
+            && bars_claims(why, covers_voids)
+            && self.knows_rules_as_of(since)
+        {
+            if as_of >= since {
+                return Some(why);
+            }
+            self.work.account.governing.claims = Claims::Allowed;
+        }
+        None
+    }
+
     /// False while a refusal of such a transaction stands.
     pub fn may_try(&mut self, goal: Goal, nonce: u64) -> bool {
         if let Claims::Forbidden {
@@ -386,6 +410,7 @@ impl Step<'_> {
             until,
             covers_voids,
             why,
+            ..
         } = self.work.account.governing.claims
             && ((goal.is_claim() && bars_claims(why, covers_voids))
                 || (goal == Goal::Race && covers_voids && self.work.unvoided().next().is_none()))

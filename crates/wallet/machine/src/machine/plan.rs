@@ -1,9 +1,9 @@
 //! Decides when the chain grows, and which orders its next attempt holds.
 
-use std::{mem, time::Duration};
+use std::{cell::LazyCell, mem, ops::ControlFlow, time::Duration};
 
 use rand::CryptoRng;
-use tally_kernel::AccountState;
+use tally_kernel::{AccountState, Forbidden};
 use tally_protocol::{BULK_CLAIM_NOTES, MAX_NOTES};
 use tally_timing::RETRY_PAUSE;
 
@@ -203,15 +203,16 @@ impl Step<'_> {
         let (mut inputs, budget) = (None, self.budget(state));
         if short > 0 {
             let wanted = total.saturating_sub(state.balance).max(short);
-            let (notes, worth) = self.largest_safe_notes(wanted, deadline_ms);
-            if worth < short {
-                return self.look_for_funds(short, notes, deadline_ms);
-            }
-            // If no choice fits, the kernel says why.
             let notes = (self.notes_within(budget.paying(total), wanted, deadline_ms))
-                .or_else(|| self.notes_within(budget.paying(needs), short, deadline_ms))
-                .unwrap_or(notes);
-            inputs = Some(self.with_paths(notes)?);
+                .or_else(|| self.notes_for(budget.paying(needs), short, wanted, deadline_ms));
+            let notes = match notes {
+                Some(notes) => notes,
+                None => match self.look_for_funds(state, short, needs, deadline_ms) {
+                    ControlFlow::Break(plan) => return plan,
+                    ControlFlow::Continue(()) => self.last_resort(short, deadline_ms)?,
+                },
+            };
+            inputs = Some(self.with_paths_to_fund(notes, short, budget)?);
         }
         let inputs = self.with_riders(inputs, budget.paying(needs), deadline_ms);
         let mut funds = state.balance.saturating_add(self.worth_of(inputs.as_ref()));
@@ -293,10 +294,20 @@ impl Step<'_> {
         }
     }
 
-    /// One transaction's worth of safe notes, `largest`, does not make up what the first order is
-    /// `short` of. Reading on may find a larger note, and is cheaper than claiming many small ones.
-    fn look_for_funds(&mut self, short: u64, largest: Vec<u64>, deadline_ms: u64) -> Option<Plan> {
-        let since = self.work.orders.waiting().next()?.since;
+    /// No transaction's worth of safe notes makes up what the first order is `short` of. Reading on may
+    /// find a larger note, and is cheaper than claiming many small ones.
+    ///
+    /// It continues once it is sure that no read and no claim can bring more.
+    fn look_for_funds(
+        &mut self,
+        state: AccountState,
+        short: u64,
+        needs: u64,
+        deadline_ms: u64,
+    ) -> ControlFlow<Option<Plan>> {
+        let first = self.work.orders.waiting().next().expect("it is short");
+        let (key, since) = (first.order.key.clone(), first.since);
+        let is_last_word = self.has_looked_for(first) && !self.has_orders_under_way();
         if self.work.account.checked < since {
             self.work.mark_stale(self.core);
             self.check_notes_block(since);
@@ -308,21 +319,102 @@ impl Step<'_> {
             if self.work.account.currency.covers < since {
                 self.work.doubt_currency(self.core, self.now);
             }
-        } else if largest.len() == MAX_NOTES {
-            let inputs = self.with_paths(largest)?;
-            return Some(Plan::new(Goal::Funds, Some(inputs), deadline_ms));
         } else {
-            let is_contested = |it: &Entry| it.incoming && it.reclaim_ms <= deadline_ms;
-            self.core.notes.make_due(is_contested);
+            let budget = self.budget(state);
+            let mut room = budget.paying(needs);
+            let fitting = self.safe_notes(deadline_ms).filter(|it| room.take(it));
+            let fitting = Vec::from_iter(fitting.take(MAX_NOTES).map(|it| it.held.position));
+            if fitting.len() == MAX_NOTES {
+                let plan = |inputs| Plan::new(Goal::Funds, Some(inputs), deadline_ms);
+                return ControlFlow::Break(self.with_paths(fitting).map(plan));
+            }
+            let needs_a_claim = |it: &Entry| {
+                it.incoming && it.is_free() && !it.is_safe(deadline_ms) && budget.fits(it)
+            };
+            if !self.core.notes.make_due(needs_a_claim) {
+                if self.knows_rules_as_of(since) && is_last_word {
+                    return ControlFlow::Continue(());
+                }
+            } else if let Some(why) = self.refusal_of_claims_as_of(state.nonce, since)
+                && is_last_word
+            {
+                self.work.refuse(self.core, &key, Failure::Forbidden(why));
+            }
         }
+        ControlFlow::Break(None)
+    }
+
+    /// The account has the first order's money, and may not take it in. If safe notes add up, the kernel
+    /// judges them, since the order may itself lift the cap. If none do, the order is refused.
+    fn last_resort(&mut self, short: u64, deadline_ms: u64) -> Option<Vec<u64>> {
+        let (notes, worth) = self.largest_safe_notes(short, deadline_ms);
+        if worth >= short {
+            return Some(notes);
+        }
+        let key = self.work.orders.waiting().next()?.order.key.clone();
+        let why = self.refusal_by_policy(&key).unwrap_or_else(|| {
+            let notes = self.core.notes.largest_first();
+            let allowed = notes.filter(self.has_power_over()).map(Entry::amount);
+            match allowed.fold(0, u64::saturating_add) >= short {
+                true => Forbidden::BalanceCap,
+                false => Forbidden::NoPower,
+            }
+        });
+        self.work.refuse(self.core, &key, Failure::Forbidden(why));
         None
+    }
+
+    /// If the paths at hand cover too few of the notes, those are claimed first. Under a cap they may
+    /// fit only beside the payment, and it then asks for the paths of all.
+    fn with_paths_to_fund(
+        &mut self,
+        notes: Vec<u64>,
+        short: u64,
+        mut budget: Budget,
+    ) -> Option<Inputs> {
+        let inputs = self.with_paths(notes.clone())?;
+        let mut covered = (inputs.positions.iter()).filter_map(|at| self.core.notes.get(*at));
+        if self.worth_of(Some(&inputs)) >= short || covered.all(|it| budget.take(it)) {
+            return Some(inputs);
+        }
+        self.work.paths = Default::default();
+        self.with_paths(notes)
+    }
+
+    /// Whether this device may consume a note. A till can take nothing back.
+    fn has_power_over(&self) -> impl Fn(&&Entry) -> bool {
+        let (account, may_pay) = (
+            self.core.keys.account(),
+            LazyCell::new(|| self.core.may_pay()),
+        );
+        move |it| it.held.note.recipient == account || *may_pay
+    }
+
+    /// Those that this device can put into an order's transaction, largest first.
+    fn safe_notes(&self, deadline_ms: u64) -> impl Iterator<Item = &Entry> {
+        let notes = self.core.notes.largest_first();
+        (notes.filter(move |it| it.is_safe(deadline_ms))).filter(self.has_power_over())
+    }
+
+    /// Safe notes that make up `short` within the budget. With no cap, it goes on towards `wanted`.
+    fn notes_for(
+        &self,
+        budget: Budget,
+        short: u64,
+        wanted: u64,
+        deadline_ms: u64,
+    ) -> Option<Vec<u64>> {
+        if budget.has_cap() {
+            return self.notes_within(budget, short, deadline_ms);
+        }
+        let (notes, worth) = self.largest_safe_notes(wanted, deadline_ms);
+        (worth >= short).then_some(notes)
     }
 
     /// The fewest that add up to `wanted`, or a transaction's worth, and their sum.
     fn largest_safe_notes(&self, wanted: u64, deadline_ms: u64) -> (Vec<u64>, u64) {
         let (mut positions, mut worth) = (Vec::new(), 0u64);
-        let notes = self.core.notes.largest_first();
-        for entry in notes.filter(|it| it.is_safe(deadline_ms)).take(MAX_NOTES) {
+        for entry in self.safe_notes(deadline_ms).take(MAX_NOTES) {
             if worth >= wanted {
                 break;
             }
@@ -338,11 +430,8 @@ impl Step<'_> {
         let account = self.core.keys.account();
         let choose = |takes_income: bool| {
             let (mut budget, mut positions) = (budget, Vec::new());
-            for entry in self.core.notes.largest_first() {
-                if entry.is_safe(deadline_ms)
-                    && (takes_income || !entry.is_income_of(&account))
-                    && budget.take(entry)
-                {
+            for entry in self.safe_notes(deadline_ms) {
+                if (takes_income || !entry.is_income_of(&account)) && budget.take(entry) {
                     positions.push(entry.held.position);
                 }
                 if budget.gained >= wanted || positions.len() == MAX_NOTES {
@@ -377,7 +466,7 @@ impl Step<'_> {
             .iter()
             .filter_map(|at| self.core.notes.get(*at))
             .all(|it| budget.take(it));
-        for entry in paths.free(&self.core.notes) {
+        for entry in paths.free(&self.core.notes).filter(self.has_power_over()) {
             if !has_room || positions.len() >= BULK_CLAIM_NOTES {
                 break;
             }
@@ -440,7 +529,8 @@ impl Step<'_> {
     /// Whether one transaction on `state` can carry it out.
     pub fn can_afford(&self, state: AccountState, pending: &Pending) -> bool {
         let short = self.shortfall(state, pending);
-        self.largest_safe_notes(short, self.deadline_of(pending)).1 >= short
+        let budget = || (self.budget(state)).paying(self.work.orders.lists.needs(pending));
+        short == 0 || (self.notes_for(budget(), short, short, self.deadline_of(pending))).is_some()
     }
 
     /// What the notes of its transaction must add up to. Only a note or a mint opens an account.

@@ -162,7 +162,7 @@ impl Step<'_> {
         if let Some(key) = key {
             self.work.refuse(self.core, &key, Failure::Forbidden(why));
         } else {
-            self.forbid_claims(goal, nonce, why);
+            self.forbid_claims(goal, nonce, why, self.work.account.currency.covers);
         }
     }
 
@@ -214,7 +214,7 @@ impl Step<'_> {
         self.work.account.governing.over_cap = Some(over_cap);
     }
 
-    pub(super) fn forbid_claims(&mut self, goal: Goal, nonce: u64, why: Forbidden) {
+    pub(super) fn forbid_claims(&mut self, goal: Goal, nonce: u64, why: Forbidden, as_of: CallId) {
         let (until, covers_voids) = (self.now + CLAIM_PAUSE, goal == Goal::Race);
         if covers_voids {
             self.work.refuse_unvoided(self.core, why);
@@ -224,6 +224,7 @@ impl Step<'_> {
             until,
             why,
             covers_voids,
+            as_of,
         };
         self.tell(Event::ClaimForbidden(why));
     }

@@ -138,7 +138,7 @@ impl Step<'_> {
                 .refuse(self.core, key, Failure::Forbidden(Forbidden::Declined));
         }
         if keys.is_empty() {
-            self.forbid_claims(goal, nonce, Forbidden::Declined);
+            self.forbid_claims(goal, nonce, Forbidden::Declined, self.core.next_call);
         }
         // The orders behind it are planned in the next round.
         self.work.alarm = Some(self.now);
