@@ -2,12 +2,12 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tally_kernel::SignerKey;
 use tally_node::Role;
 use tally_protocol::SigningKey;
 
-use super::Town;
+use super::{Person, Town};
 use crate::harness::eventually;
 
 #[tokio::test]
@@ -163,10 +163,9 @@ async fn a_guardian_of_two_accounts_approves_only_the_one_that_it_names() {
     assert!(approve(&ann.address).await["request"].is_string());
 }
 
-#[tokio::test]
-async fn the_repeat_of_a_start_that_was_cut_off_finds_its_own_recovery() {
-    let (town, issuer) = Town::start().await;
-    let owner = town.funded(&issuer, "owner", 700).await;
+/// An heir, its key, the account's kit and a request that has all of its approvals.
+async fn approved_heir(town: &Town, issuer: &Person) -> (Person, Value, String, String) {
+    let owner = town.funded(issuer, "owner", 700).await;
     let (heir, heirs) = town.member("heir", &owner).await;
     let (bank, banks) = town.member("bank", &owner).await;
     let policy = json!({"roles": [
@@ -188,7 +187,30 @@ async fn the_repeat_of_a_start_that_was_cut_off_finds_its_own_recovery() {
         "request",
         "approved",
     );
+    (heir, heirs, kit, approved)
+}
 
+#[tokio::test]
+async fn a_start_that_finds_no_prover_gives_up_and_its_approvals_stay_good() {
+    let (town, issuer) = Town::start().await;
+    let (heir, heirs, kit, approved) = approved_heir(&town, &issuer).await;
+    let pool = [Role::Scaler, Role::Prover]
+        .map(|it| town.network.nodes_of(it))
+        .concat();
+    pool.iter().for_each(|it| town.network.pause(*it).unwrap());
+    let start = ["recover", "start", &kit, &approved, "--timeout", "120"];
+    let hurried = [&start[..], &["--give-up", "3"]].concat();
+    let gave_up = town.with_phrase(&heir, &hurried).await;
+    assert_eq!(gave_up["code"], "gave_up", "{gave_up}");
+    pool.iter().for_each(|it| town.network.resume(*it).unwrap());
+    let repeat = town.with_phrase(&heir, &start).await;
+    assert_eq!(repeat["recovery"]["heir"], heirs, "{repeat}");
+}
+
+#[tokio::test]
+async fn the_repeat_of_a_start_that_was_cut_off_finds_its_own_recovery() {
+    let (town, issuer) = Town::start().await;
+    let (heir, heirs, kit, approved) = approved_heir(&town, &issuer).await;
     let pool = [Role::Scaler, Role::Prover]
         .map(|it| town.network.nodes_of(it))
         .concat();

@@ -227,7 +227,14 @@ impl OpenWallet {
                 "these approvals have been used already".to_owned(),
             ));
         }
-        let show = |driver: &mut Driver, key: &Key| driver.wallet.show(key.clone(), evidence);
+        // An heir can void no key, and its own is random.
+        let is_heirs = order.1 == Action::Govern(Governance::StartRecovery);
+        let show = move |driver: &mut Driver, key: &Key| {
+            driver.wallet.show(key.clone(), evidence);
+            if is_heirs {
+                driver.wallet.keep_local(key);
+            }
+        };
         self.see_through(order, Prepared::new(terms), show).await
     }
 

@@ -150,7 +150,7 @@ impl OpenWallet {
         if let Some(pending) = self.own_recovery().await? {
             return Ok(pending);
         }
-        // The stamp lets it commit once, and a key of its own would stay void after a give-up.
+        // The stamp lets it commit once, and a key of its own would stay failed after a give-up.
         start(Key::random()).await?;
         self.own_recovery().await?.ok_or(Error::Vetoed)
     }
