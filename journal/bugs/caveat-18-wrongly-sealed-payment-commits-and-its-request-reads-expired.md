@@ -40,6 +40,7 @@ A claim by 0.5.0, or with `Options.alone`, has no mark, and still turns the answ
 A device that reads the claim with 0.5.0 still says `paid`. So does one that can open the note after all, because it is to the address of a lost rotation that the claiming device had not found. Those two disagree with the rest for good.
 
 **Why it was undone.** Its three tests passed, and devices of this release kept their answers. But before it, all devices ended with the same verdict, and the true one. With it, two tills could give opposite verdicts on one payment for good, which is a new wrong answer.
+A model that tested it then showed two more on real processes. A pair's `paid` turned into `expired` for good (quince-3), and so did a timely payment whose claim was lost and made again (quince-4).
 The payee still saw nothing, and the mark would have stayed in a released record's format.
 
 **Test.** `test_a_wrongly_sealed_note_is_refused_or_reaches_its_payee` is expected to fail.

@@ -21,7 +21,7 @@ By the code, a lone read fails once it needs over about 4 s on a shared link or 
 
 ## Fix
 
-A link already counted the bytes of a message that is not whole yet. The server now tells the machine, twice a tick, which of its connections for reads are in the middle of one. No read on such a connection is taken back: it may be that answer, or behind it.
+A link already counted the bytes of a message that is not whole yet. The server now tells the machine, twice a tick, which of its connections for reads are in the middle of one. No second try on such a connection is taken back ([nor at first a first one](osier-1-read-stays-on-one-servers-slow-link.md)): it may be that answer, or behind it.
 A server whose disk hangs sends no such bytes, so its reads still move after 2 s.
 
 | Not chosen | Why |
@@ -35,10 +35,10 @@ At first the word ended with the answer's last byte. A test then lost a page of 
 
 ## Tests
 
-`a_read_whose_answer_is_arriving_is_begun_once_however_long_that_takes` and `a_read_that_is_sat_on_waits_only_for_answers_that_arrive_on_its_own_connection`, in [disks.rs](../../crates/gateway/machine/tests/rules/disks.rs).
+`a_read_whose_answer_is_arriving_is_begun_only_twice_however_long_that_takes` and `only_a_second_try_waits_for_answers_that_arrive_and_only_on_its_own_connection`, in [disks.rs](../../crates/gateway/machine/tests/rules/disks.rs).
 End to end, `a_page_that_crosses_a_slow_link_for_longer_than_any_read_waits_is_answered`. All three fail without the fix.
 
 ## Cost
 
-A lock for each connection for reads, 20 times a second. A read that is sat on waits 2 s more each time that its look comes within 0.2 s of another large answer on the same connection.
+A lock for each connection for reads, 20 times a second. A page that needs over 2 s is sent twice. A second try that is sat on waits 2 s more each time that its look comes within 0.2 s of another large answer on the same connection.
 A read of which a server sends nothing for over 6 s is still refused, since that cannot be told from a hung disk.

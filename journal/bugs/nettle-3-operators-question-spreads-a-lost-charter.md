@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Not looked at.** By the code, a replica that is starting at that moment still takes the charter.
+**What is left.** A replica that does not serve still takes the charter, which is [osier-4](osier-4-waiting-replicas-take-a-lost-charter.md).

@@ -48,7 +48,7 @@ impl Authority for Service {
             height: header.height,
             restored_ms: header.restored_ms,
             clock_ms: header.clock_ms,
-            time_ms: (self.0).tell(|it, now| it.agreed_ms(now, unix_ms())),
+            time_ms: (self.0).tell(|it, now| it.present_ms(now, unix_ms())),
         }))
     }
 

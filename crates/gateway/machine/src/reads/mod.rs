@@ -342,8 +342,10 @@ impl<P> Reads<P> {
             let Some((server, _)) = entry.with else {
                 continue;
             };
-            let kind = kind_of(&entry.request.call);
-            if self.stalls.is_moving(server, kind) || now < entry.stays_until() {
+            // The bytes may be another read's, and another server far faster. So a first try does not wait.
+            let may_be_arriving = entry.was_taken_back
+                && (self.stalls).has_bytes_arriving(server, kind_of(&entry.request.call));
+            if self.stalls.is_moving(server) || may_be_arriving || now < entry.stays_until() {
                 self.stalls.watch(id);
                 continue;
             }

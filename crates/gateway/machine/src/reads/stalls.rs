@@ -1,8 +1,8 @@
 //! Which reads a server is sitting on, as one does whose disk hangs. Its probes would not show that, since
 //! they are answered from memory.
 //!
-//! A slow server sits on none, however long its queue or slow its link: its late answers keep coming, or
-//! one is on its way. Time is counted in ticks, so a pause of this gateway is held against nobody.
+//! A slow server sits on none, however long its queue: its late answers keep coming. Time is counted in
+//! ticks, so a pause of this gateway is held against nobody.
 
 use std::collections::VecDeque;
 
@@ -55,8 +55,12 @@ impl Stalls {
         tries.filter(|id| is_open(*id)).collect()
     }
 
-    pub fn is_moving(&self, server: usize, kind: ReadKind) -> bool {
-        self.moved_at.contains_key(&server) || self.bytes_at.contains_key(&(server, kind))
+    pub fn is_moving(&self, server: usize) -> bool {
+        self.moved_at.contains_key(&server)
+    }
+
+    pub fn has_bytes_arriving(&self, server: usize, kind: ReadKind) -> bool {
+        self.bytes_at.contains_key(&(server, kind))
     }
 
     pub fn avoid(&mut self, server: usize) {

@@ -93,20 +93,20 @@ fn no_read_is_taken_from_a_long_queue_that_moves_or_for_a_pause_of_the_gateway()
 }
 
 #[test]
-fn a_read_whose_answer_is_arriving_is_begun_once_however_long_that_takes() {
+fn a_read_whose_answer_is_arriving_is_begun_only_twice_however_long_that_takes() {
     for (disk_ms, page_ms) in [(0, 5000), (1800, 5000), (0, 30_000)] {
         let mut world = World::new();
         set_disks(&mut world, Duration::from_millis(disk_ms));
         (world.replicas.iter_mut()).for_each(|it| it.page_time = Duration::from_millis(page_ms));
         let (before, slow) = (world.reads(), histories(&mut world, 1));
-        world.run(disk_ms + page_ms);
+        world.run(2500 + disk_ms + page_ms);
         assert!(are_answered(&slow), "{disk_ms} and {page_ms} ms");
-        assert_eq!(world.reads() - before, 1);
+        assert_eq!(world.reads() - before, 2);
     }
 }
 
 #[test]
-fn a_read_that_is_sat_on_waits_only_for_answers_that_arrive_on_its_own_connection() {
+fn only_a_second_try_waits_for_answers_that_arrive_and_only_on_its_own_connection() {
     let mut world = World::new();
     set_disks(&mut world, FOR_EVER);
     let run_beside = |world: &mut World, kind, ticks| {
@@ -116,9 +116,25 @@ fn a_read_that_is_sat_on_waits_only_for_answers_that_arrive_on_its_own_connectio
         }
     };
     let (before, stuck) = (world.reads(), histories(&mut world, 1));
-    run_beside(&mut world, ReadKind::Paged, 30);
-    assert_eq!(world.reads() - before, 1);
-    set_disks(&mut world, Duration::ZERO);
-    run_beside(&mut world, ReadKind::Small, 20);
-    assert!(are_answered(&stuck));
+    run_beside(&mut world, ReadKind::Paged, 25);
+    assert_eq!(world.reads() - before, 2);
+    run_beside(&mut world, ReadKind::Paged, 100);
+    assert!(stuck[0].waits());
+    run_beside(&mut world, ReadKind::Small, 25);
+    assert!(!stuck[0].waits());
+}
+
+#[test]
+fn a_read_that_trickles_leaves_a_server_that_is_far_slower_than_the_rest() {
+    for slow in [0, FIRST_MIRROR] {
+        let mut world = World::new();
+        let mirrors = Vec::from_iter((slow == FIRST_MIRROR).then_some(slow));
+        world.gateway.set_mirrors(world.now, &mirrors);
+        world.run(3000);
+        world.replicas[slow].page_time = Duration::from_secs(30);
+        let reads = histories(&mut world, 100);
+        assert!(!are_answered(&reads), "{slow}");
+        world.run(2500);
+        assert!(are_answered(&reads), "{slow}");
+    }
 }

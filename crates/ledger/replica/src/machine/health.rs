@@ -138,9 +138,9 @@ impl Replica {
         }
     }
 
-    /// The date that a block would have if it closed now. `date_ms` is this machine's.
-    pub fn agreed_ms(&self, now: Duration, date_ms: u64) -> u64 {
-        (self.health.clocks).agreed_ms(now, date_ms, self.timeline.date_ms())
+    /// The date by the replicas' clocks together. `date_ms` is this machine's.
+    pub fn present_ms(&self, now: Duration, date_ms: u64) -> u64 {
+        (self.health.clocks).present_ms(now, date_ms, self.timeline.date_ms())
     }
 
     /// What the chain clock reads now, by this replica's note from before its start.

@@ -88,6 +88,18 @@ impl Clocks {
         agree(own_ms, dates.collect(), self.majority, tip_ms)
     }
 
+    /// The date for an amendment. Any replica may be asked for it, so its own clock counts as one of all.
+    pub fn present_ms(&self, now: Duration, own_ms: u64, tip_ms: u64) -> u64 {
+        let aged = |(it, [_, came_at]): (Reading, [Duration; 2])| {
+            (it.date_ms).saturating_add((now - came_at).as_millis() as u64)
+        };
+        let dates = Vec::from_iter(self.recent(now).map(aged).chain([own_ms]));
+        match bounds(dates, self.majority) {
+            Some((earliest, latest)) => tip_ms.min(latest).max(earliest),
+            None => self.agreed_ms(now, own_ms, tip_ms),
+        }
+    }
+
     /// The time since the `last` block, or `None` while a replica may yet measure it. One that lacked that
     /// block when it answered may have closed it. All get some time from `elected_at`, and then a majority
     /// will do.
@@ -116,14 +128,16 @@ impl Clocks {
     }
 }
 
+/// Every majority holds a right clock. Once all are heard, both bounds are the median.
+fn bounds(mut clocks: Vec<u64>, majority: usize) -> Option<(u64, u64)> {
+    clocks.sort_unstable();
+    let spare = clocks.len().checked_sub(majority)?;
+    Some((clocks[spare], clocks[majority - 1]))
+}
+
 fn agree(own: u64, mut clocks: Vec<u64>, majority: usize, tip_ms: u64) -> u64 {
     clocks.push(own);
-    clocks.sort_unstable();
-    // Every majority holds a right clock. Once all are heard, both bounds are the median.
-    let (earliest, latest) = match clocks.len().checked_sub(majority) {
-        Some(spare) => (clocks[spare], clocks[majority - 1]),
-        None => (0, u64::MAX),
-    };
+    let (earliest, latest) = bounds(clocks, majority).unwrap_or((0, u64::MAX));
     let (agreed, floor) = (tip_ms.min(latest).max(earliest), tip_ms.min(latest));
     // A leader's own clock is the better one when they agree: it has no network in it.
     match own.abs_diff(agreed) {
@@ -177,6 +191,25 @@ mod tests {
                     assert_eq!(times, [NOW, NOW], "{own} and {peers:?}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_off_within_the_tolerance_dates_no_amendment() {
+        let mut clocks = Clocks::default();
+        clocks.handle_members(ReplicaSet::from_bits(0b111));
+        let said = Reading {
+            date_ms: NOW - 500,
+            reckoning: None,
+            dated: None,
+            height: None,
+        };
+        for peer in [1, 2] {
+            clocks.handle_reading(Duration::ZERO, peer, Duration::ZERO, said);
+        }
+        for own in [NOW - 55_000, NOW + 55_000] {
+            let present = clocks.present_ms(Duration::from_millis(500), own, NOW - 30_000);
+            assert_eq!(present, NOW);
         }
     }
 

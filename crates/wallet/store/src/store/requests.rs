@@ -352,6 +352,7 @@ impl Book {
         if self.made_request(id)?.is_some_and(stays) {
             return Ok(());
         }
+        self.keep_agreed_expiry(id)?;
         self.replace_request(request)
     }
 

@@ -101,6 +101,48 @@ fn of_two_requests_that_overlap_under_one_id_only_one_is_kept() {
 }
 
 #[test]
+fn a_repeat_with_another_memo_does_not_undo_a_pairs_later_expiry() {
+    let (dir, network) = (tempfile::tempdir().unwrap(), network());
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());
+    let [mut leader, mut follower, mut backup] = ["leader", "follower", "backup"].map(|name| {
+        let path = dir.path().join(name);
+        Store::create(&path, &network, &keys, None).unwrap();
+        Store::open(&path, None).unwrap()
+    });
+    let soon = tally_timing::unix_ms() / 1000 + 1000;
+    let request = |expires, memo: &str| PaymentRequest {
+        id: Some("tea".to_owned()),
+        amount: Some(5),
+        expires: Some(expires),
+        memo: memo.to_owned(),
+        ..keys.address().to_string().parse().unwrap()
+    };
+    let share = |from: &mut Store, to: &mut Store, now: u64| {
+        let mut sender = RequestSender::default();
+        loop {
+            let changes = sender.poll_changes(&from.book, 10).unwrap();
+            let answer = to.copy_requests(&changes, false, now * 1000).unwrap();
+            if changes.were_the_last(&answer) {
+                return from.note_agreed(&changes).unwrap();
+            }
+            sender.handle_answer(&changes, answer);
+        }
+    };
+    for store in [&leader, &backup] {
+        store.book.remember_request(&request(soon, "")).unwrap();
+    }
+    let later = request(soon + 900, "");
+    leader.book.remember_request(&later).unwrap();
+    share(&mut leader, &mut follower, soon - 1);
+    let repeat = request(soon + 900, "green");
+    leader.book.remember_request(&repeat).unwrap();
+
+    share(&mut leader, &mut backup, soon + 1);
+    let kept = backup.book.requested("tea").unwrap().unwrap().request;
+    assert_eq!(kept.unwrap().expires, later.expires);
+}
+
+#[test]
 fn no_reader_goes_past_a_note_that_waits_for_its_dates() {
     let (dir, network) = (tempfile::tempdir().unwrap(), network());
     let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.keyring.network());

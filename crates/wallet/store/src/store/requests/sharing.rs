@@ -202,6 +202,16 @@ impl Book {
         put(&self.connection, EXTENDED, &extended)
     }
 
+    /// Call it before the request gets another link, which moves it past [`AGREED_ROW`].
+    pub(super) fn keep_agreed_expiry(&self, id: &str) -> Result<(), Error> {
+        let sql = "SELECT 1 FROM made_requests WHERE id = ? AND rowid <= ?";
+        let agreed_row: i64 = self.optional_setting(AGREED_ROW)?.unwrap_or_default();
+        match self.exists(sql, (id, agreed_row))? {
+            true => self.note_extended(self.made_request(id)?.as_slice()),
+            false => Ok(()),
+        }
+    }
+
     /// Makes the sender begin a new pass.
     pub(super) fn ask_for_every_request(&self) -> Result<(), Error> {
         put(&self.connection, COPIED, &RequestCursor::default())
