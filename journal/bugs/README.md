@@ -414,9 +414,14 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - merchant-22: [A hundred odd memos jammed the webhook](merchant-22-memos-jam-webhooks.md)
 - merchant-23: [A reusable link had no check](merchant-23-reusable-link-has-no-check.md)
 - merchant-24: [A payroll's guards let through a second currency and decimal commas](merchant-24-payroll-guards-let-through.md)
+- moss-1: [A run that met an outage charges the next period when it is repeated (open)](moss-1-run-that-met-an-outage-charges-the-next-period.md)
 - moss-2: [The repeat of a `recover start` that was cut off said `forbidden`](moss-2-repeat-of-recover-start-is-refused.md)
 - moss-3: [A guardian could not say whose recovery it approved](moss-3-guardian-cannot-say-whose-recovery-it-approves.md)
+- moss-4: [A payment waited for a claim that was never planned, and held up those behind it](moss-4-payment-waits-for-a-claim-that-never-comes.md)
+- moss-5: [While a note over the cap waited, `pay` refused money that was `spendable`](moss-5-spendable-money-is-refused-while-a-note-over-the-cap-waits.md)
 - moss-6: [An approver who may pay alone signed a payment that was made reclaimable](moss-6-lone-approver-signs-a-payment-that-was-made-reclaimable.md)
+- moss-7: [A till's refund was `forbidden` while one of the account's holds had expired](moss-7-tills-refund-is-forbidden-while-a-hold-has-expired.md)
+- moss-8: [`recover start` said `forbidden` when no prover answered](moss-8-recover-start-says-forbidden-when-no-prover-answers.md)
 - nettle-1: [A replay of lost orders thawed frozen accounts for a moment](nettle-1-replay-thaws-frozen-accounts-for-a-moment.md)
 - nettle-2: [A witness's lost revocation ends the new holder of a name (open)](nettle-2-lost-revocation-ends-the-new-holder-of-a-name.md)
 - nettle-3: [A question from the operator's folder spread a lost charter](nettle-3-operators-question-spreads-a-lost-charter.md)
@@ -443,6 +448,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - operator-13: [A running scaler never learns a new charter](operator-13-scaler-never-learns-a-charter.md)
 - operator-14: [Gateways that 447d41e issued or revoked are never published](operator-14-gateways-changed-under-447d41e-are-never-published.md)
 - operator-15: [A replaced dispatcher keeps its links](operator-15-replaced-dispatcher-keeps-its-links.md)
+- osier-1: [A read stayed on one server's slow link, beside well replicas](osier-1-read-stays-on-one-servers-slow-link.md)
+- osier-2: [One follower's fast date let a lost thaw outrank a later freeze](osier-2-followers-fast-date-stamps-an-amendment.md)
+- osier-4: [Replicas that wait for the notary take a lost charter from the operator (open)](osier-4-waiting-replicas-take-a-lost-charter.md)
 - outage-1: [A payment that is accepted just as an outage begins can expire in it](outage-1-payment-accepted-as-an-outage-begins-expires-in-it.md)
 - pair-1: [A pair's old file drops a confirmed expiry, or misses a closing](pair-1-old-file-drops-a-confirmed-expiry-or-misses-a-closing.md)
 - pair-2: [A server that leads on a backup drops a confirmed expiry](pair-2-leader-on-a-backup-drops-a-confirmed-expiry.md)
@@ -516,6 +524,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - quarry-2: [A damaged era is not mended from sound peers that keep more eras in memory](quarry-2-damaged-era-is-never-mended-from-peers-with-more-resident-eras.md)
 - queue-1: [Accepted claims that fall due starve accepted payments](queue-1-due-claims-starve-accepted-payments.md)
 - queue-2: [A job that was held in the pool hears "accepted" before its quote](queue-2-held-child-is-accepted-before-its-quote.md)
+- quince-1: [A repeat with another memo made a pair forget that an expiry was agreed](quince-1-another-memo-makes-a-pair-forget-an-agreed-expiry.md)
+- quince-2: [A new account whose only note is over its cap cannot cancel (open)](quince-2-new-account-over-its-cap-cannot-cancel.md)
 - record-1: [After all replicas stopped at the peak, outcomes came late and gateways were overloaded twice](record-1-outcomes-come-late-after-an-outage.md)
 - record-2: [With no fault, accepted payments miss their deadline](record-2-accepted-payments-miss-their-deadline.md)
 - record-3: [After an outage of the pool, some receipts take over 5 s](record-3-receipts-after-an-outage-of-the-pool.md)
