@@ -1,7 +1,7 @@
-"""As nettle-3: copy A replaces two replicas' keys, all is rolled back, the store is lost, and copy B
-resumes with --force. Payments work. Later the replicas restart while the store is not mounted, and wait.
-Their alarm names `tally backup adopt-store`, which the operator runs from copy A. It is refused. The
-store is mounted again.
+"""As nettle-3: copy A replaces two replicas' keys, all is rolled back, the store is lost, and
+copy B resumes with --force. Payments work. Later the replicas restart while the store is not
+mounted, and wait. Their alarm names `tally backup adopt-store`, which the operator runs from
+copy A. It is refused. The store is mounted again.
 
 With --control the command is run from copy B. With --resume it is a plain `backup resume`."""
 
