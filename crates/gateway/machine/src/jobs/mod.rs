@@ -11,6 +11,7 @@ mod events;
 mod job;
 mod journal;
 mod junk;
+mod log_queue;
 mod margin;
 mod obstacles;
 mod promises;
@@ -50,6 +51,7 @@ use self::{
     job::{Account, Lineage, Order, Promise},
     journal::Journal,
     junk::Junk,
+    log_queue::LogQueue,
     margin::Margin,
     suspects::Suspects,
     table::Table,
@@ -92,6 +94,7 @@ pub(crate) struct Jobs<C> {
     paused_until: Option<Instant>,
     blocks: Blocks,
     pub admission: Admission,
+    pub log_queue: LogQueue,
     /// The jobs that [`Job::is_being_proved`].
     proving: usize,
     pool_reach: PoolReach,
@@ -142,6 +145,7 @@ impl<C: Caller> Jobs<C> {
             verifying: Verifying::new(now, config.cores),
             to_send: ToSend::default(),
             admission: Admission::new(now),
+            log_queue: LogQueue::default(),
             proving: 0,
             pool_reach: PoolReach::Reached,
             reviews: VecDeque::new(),

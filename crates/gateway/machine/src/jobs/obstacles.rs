@@ -26,6 +26,8 @@ pub enum Obstacle {
     UnknownJournal,
     #[error("the operator is changing the rulebook")]
     Paused,
+    #[error("its proved transactions queue for the log")]
+    LogQueue,
 }
 
 impl<C: Caller> Jobs<C> {
@@ -43,6 +45,7 @@ impl<C: Caller> Jobs<C> {
             (peers.may_have_strays(), Obstacle::Strays),
             (peers.any_journal_is_unknown(now), Obstacle::UnknownJournal),
             (Some(now) < self.paused_until, Obstacle::Paused),
+            (self.log_queue.stands(now), Obstacle::LogQueue),
         ];
         (obstacles.into_iter()).find_map(|(applies, why)| applies.then_some(why))
     }

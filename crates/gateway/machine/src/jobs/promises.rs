@@ -82,6 +82,7 @@ impl<C: Caller> Jobs<C> {
                     obstacle,
                     Some(Obstacle::Strays | Obstacle::UnknownJournal | Obstacle::Paused)
                 ))
+            || (is_checked && obstacle == Some(Obstacle::LogQueue))
             || (self.blocks == Blocks::Stopped
                 && is_owners
                 && !is_sure

@@ -27,6 +27,7 @@ impl<C: Caller> Jobs<C> {
         self.blocks = blocks;
         self.note_tick(now);
         self.peers.cannot_write = self.journal.is_stuck(now);
+        self.log_queue.tick(now, self.to_send.bytes());
         if self.obstacle(chain, now).is_none() {
             self.could_promise_at = now;
         }

@@ -413,7 +413,9 @@ impl<C: Caller> Jobs<C> {
         let waiting = self.backlog();
         self.admission.sent(out.now, proved.len(), waiting);
         self.totals.folded += proved.len() as u64;
-        (!proved.is_empty()).then(|| batcher.fold(proved).expect("it was gathered to fit"))
+        (!proved.is_empty())
+            .then(|| batcher.fold(proved).expect("it was gathered to fit"))
+            .inspect(|batch| self.log_queue.sent(out.now, batch.len()))
     }
 }
 

@@ -19,6 +19,7 @@ pub(super) struct ToSend {
     large: VecDeque<(JobId, usize)>,
     /// From then on the first of those goes whether it fits or not.
     large_is_due: Option<Instant>,
+    bytes: usize,
 }
 
 impl ToSend {
@@ -26,11 +27,16 @@ impl ToSend {
         self.turns.len() + self.large.len()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn holds_large(&self) -> bool {
         !self.large.is_empty()
     }
 
     pub fn push(&mut self, id: JobId, bytes: usize) {
+        self.bytes += bytes;
         (self.turns).push(&mut LastTurn::default(), bytes, (id, bytes));
     }
 
@@ -46,14 +52,20 @@ impl ToSend {
 
     /// Takes out the job that [`Self::peek`] has just named.
     pub fn pop(&mut self, now: Instant, id: JobId) {
-        match self.large.pop_front_if(|(first, _)| *first == id) {
-            Some(_) => self.large_is_due = Some(now + LONGEST_LARGE_WAIT),
-            None => _ = self.turns.pop(),
+        let large = self.large.pop_front_if(|(first, _)| *first == id);
+        if large.is_some() {
+            self.large_is_due = Some(now + LONGEST_LARGE_WAIT);
         }
+        self.bytes -= large.or_else(|| self.turns.pop()).map_or(0, |it| it.1);
     }
 
     pub fn retain(&mut self, keep: impl Fn(JobId) -> bool) {
-        self.turns.retain(|(id, _)| keep(id));
-        self.large.retain(|(id, _)| keep(*id));
+        let mut keep = |(id, bytes)| {
+            let is_kept = keep(id);
+            self.bytes -= if is_kept { 0 } else { bytes };
+            is_kept
+        };
+        self.turns.retain(&mut keep);
+        self.large.retain(|it| keep(*it));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal};
-use tally_protocol::Intent;
+use tally_protocol::{Intent, IntentFields, Output, Tag};
 
 use crate::{
     standby::claiming,
@@ -288,4 +288,31 @@ fn a_pool_that_is_full_for_under_a_millisecond_still_gives_a_time_to_return() {
     let phone = world.prove(&world.first(1));
     world.run(10);
     assert!(phone.reply().unwrap_err().retry_after_ms > 0);
+}
+
+#[test]
+fn nothing_is_accepted_while_proved_jobs_queue_for_the_log() {
+    let mut world = World::new();
+    world.log_time = Duration::from_micros(8);
+    let payroll = |it: &mut IntentFields| {
+        let output = Output {
+            commitment: it.new_commitment,
+            tag: Tag([0; 8]),
+            sealed: vec![0; 80],
+        };
+        it.outputs = vec![output; 50];
+    };
+    // The log needs about 12 s for them.
+    let rush = (0..250).map(|it| world.changed(&world.first(it), payroll));
+    let rush = Vec::from_iter(rush.map(|it| due_in(&world, &it, 6000)));
+    let phones = Vec::from_iter(rush.iter().map(|it| world.prove(it)));
+    world.run(15_000);
+    let unpaid = (phones.iter().zip(&rush)).filter(|(_, it)| world.ledger.height_of(it).is_none());
+    let unpaid = Vec::from_iter(unpaid.map(|it| it.0));
+    assert!(unpaid.len() > 50 && unpaid.iter().all(|it| it.is_only_queued()));
+
+    world.pool.wait = Duration::from_secs(10);
+    let phone = world.prove(&world.first(1000));
+    world.run(100);
+    assert!(phone.is_accepted());
 }

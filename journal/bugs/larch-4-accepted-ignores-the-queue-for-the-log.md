@@ -1,0 +1,35 @@
+# larch-4: payments that queued for the log heard `accepted`, and expired
+
+## Found by
+
+A model that tested the core under faults. Release 0.5.0 has it too.
+
+## How it showed
+
+Each gateway reached the replicas over 1 Mbit/s, and nothing failed. 1,010 payments of 6 kB with 15 s to live came at once. 900 heard `accepted` with a wait of 200 ms, and 667 of them expired.
+
+## Cause
+
+A promise counted only the pool's queue. A job that was proved and waited for the log seemed to have no wait, and heard `accepted` after a second just because the log was slow.
+
+## Fix
+
+A standing queue for the log is now one of the obstacles to `accepted`. It stands when, for 0.3 s, more bytes have waited for a batch or in unstored ones than the log took from this gateway in the last 2 s, and over 64 KiB. Only batches that were also made in those 2 s count as taken, so one large batch that was slow shows no speed.
+Senders hear that their jobs are queued, since silence would have them send copies through a second gateway. In the case above nobody heard `accepted` any more.
+
+| Option that was not built | Why not |
+|---|---|
+| Promise if the bytes ahead fit the job's time | Smaller jobs pass it, and a proof that grows old in the queue starts again at the back. That needs a line like the pool's |
+| Go by the age of the oldest waiting job | A change of leader would stop promises for a few small jobs that need no time |
+
+## What is left
+
+A job that is promised for its wait in the pool, before the queue for the log stands, has no place ahead of others in that queue. The gateway does not know the link's rate until it has filled it.
+
+## Test
+
+`nothing_is_accepted_while_proved_jobs_queue_for_the_log` in [quotes.rs](../../crates/gateway/machine/tests/rules/quotes.rs).
+
+## Cost
+
+Phones stay online while the log is over 2 s behind, also those that would have been in time: of 121 such payments, which needed 3 s of the links, none heard `accepted`. The share of promises in `workloads/surge.toml` was not measured.
