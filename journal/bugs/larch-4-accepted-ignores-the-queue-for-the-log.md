@@ -1,5 +1,7 @@
 # larch-4: payments that queued for the log heard `accepted`, and expired
 
+**This is fixed for a promise that is made while the queue stands. It is open for one that was made before.**
+
 ## Found by
 
 A model that tested the core under faults. Release 0.5.0 has it too.
@@ -22,9 +24,11 @@ Senders hear that their jobs are queued, since silence would have them send copi
 | Promise if the bytes ahead fit the job's time | Smaller jobs pass it, and a proof that grows old in the queue starts again at the back. That needs a line like the pool's |
 | Go by the age of the oldest waiting job | A change of leader would stop promises for a few small jobs that need no time |
 
-## What is left
+## What is open
 
 A job that is promised for its wait in the pool, before the queue for the log stands, has no place ahead of others in that queue. The gateway does not know the link's rate until it has filled it.
+With the same rush and 9 slots in place of 200, 1 of 310 accepted payments expired, in one run on a very busy machine. With 14 and 30 slots, none of 195 and of 98 did.
+Giving promised jobs the credit first, and booking their bytes against the link's rate, was not tried, for want of time. [The known issues](../../docs/known-issues.md) lead to its test.
 
 ## Test
 

@@ -1,0 +1,105 @@
+"""Each gateway's way to the replicas carries 1 Mbit/s, and the pool proves a little more than those
+links take. Nothing fails. Of a rush of payments to 50 payees each, with 15 s to live, the first
+hear `accepted` for their wait in the pool, before any queue for the log stands. They have no place
+ahead of others in that queue, and the last can expire.
+`--control` sends an eighth as many, which fit."""
+
+import asyncio
+import itertools
+import os
+import threading
+import time
+
+from harness.api import Caller, accounts, payment, word
+from harness.relay import relay
+from labs.common import CONTROL, came_about, say
+from labs.on_harness import run
+from protocol.transactions import Note
+
+BYTES_A_SECOND, PAYEES, LIFE_S = 125_000, 50, 15
+BACKLOG_S = 3 if CONTROL else 25
+PREPARING_S = 8
+
+
+class Uplink:
+    """One gateway's connections to the replicas share it. The other direction has no limit."""
+
+    def __init__(self, net, gateway):
+        self.free_at, self.lock = 0, threading.Lock()
+        config = net.folder / gateway / "node.toml"
+        text = config.read_text()
+        for replica in net.all("replica"):
+            address = "{}:{}".format(*net.address(replica))
+            text = text.replace(address, relay(net, replica, self.carry))
+        config.write_text(text)
+
+    def carry(self, near, far):
+        threading.Thread(target=self.pass_on, args=(far, near, False), daemon=True).start()
+        self.pass_on(near, far, True)
+
+    def pass_on(self, source, sink, is_limited):
+        try:
+            while piece := source.recv(1500 if is_limited else 1 << 16):
+                if is_limited:
+                    with self.lock:
+                        start = max(self.free_at, time.monotonic() - 0.01)
+                        self.free_at = done = start + len(piece) / BYTES_A_SECOND
+                    time.sleep(max(0, done - time.monotonic()))
+                sink.sendall(piece)
+            sink.shutdown(2)
+        except OSError:
+            pass
+
+
+async def case(net):
+    net.init(funded=1100, slots=9)
+    for gateway in net.all("gateway"):
+        Uplink(net, gateway)
+    net.start().ready()
+    callers, wallets = [Caller(net, it) for it in net.all("gateway")], accounts(net)
+    tip = await callers[0].tip()
+
+    def payroll(wallet, life_s):
+        pays = [(Note(wallet.account, 1, os.urandom(16)), wallet.address) for _ in range(PAYEES)]
+        return payment(wallet, tip, life_s, pays=pays)
+
+    size = len(payroll(wallets.pop(), 1).intent.encode())
+    count = 2 * BACKLOG_S * BYTES_A_SECOND // size
+    made = [payroll(it, 1) for it in wallets[:count]]
+    while any(net.status(it)["details"].get("not_accepting_because") for it in net.all("gateway")):
+        await asyncio.sleep(0.3)
+    deadline = (await callers[0].tip()).clock_ms + 1000 * (PREPARING_S + LIFE_S)
+    start = time.monotonic() + PREPARING_S
+    made = [it.with_deadline(deadline) for it in made]
+    jobs = [callers[0].job(it) for it in made]
+    await asyncio.sleep(came_about(max(0, start - time.monotonic()), "signing was too slow"))
+    gaps = []
+
+    async def watch():
+        while True:
+            await asyncio.sleep(0.2)
+            height = max(net.status(it).get("height") or 0 for it in net.all("replica"))
+            gaps.append((time.monotonic(), height))
+
+    watching, calls = asyncio.create_task(watch()), []
+    for number, job in enumerate(jobs):
+        calls.append(callers[number % 2].call(prove=job))
+        await asyncio.sleep(0.001)
+    replies = await asyncio.gather(*calls)
+    said = [word(it) for it in replies]
+    say(f"{count} payments of {size} bytes heard", {it: said.count(it) for it in {*said}})
+    accepted = [it for it, answer in zip(made, said, strict=True) if answer == "accepted"]
+    came_about(accepted, "nothing was accepted")
+    quote = max(it.outcome.accepted.expected_wait_ms for it in replies)
+    lost = [await callers[0].ending(it) for it in accepted].count("never")
+    watching.cancel()
+    first_seen = sorted({height: at for at, height in reversed(gaps)}.values())
+    stall = max(later - at for at, later in itertools.pairwise(first_seen))
+    came_about(stall < 1.5, f"no block came for {stall:.1f} s, and {lost} expired")
+    return lost, (
+        f"{lost} of {len(accepted)} accepted payments expired; the longest quote was {quote} ms, "
+        f"and new blocks were seen at least every {stall:.1f} s"
+    )
+
+
+run(case)
