@@ -28,7 +28,23 @@ Senders hear that their jobs are queued, since silence would have them send copi
 
 A job that is promised for its wait in the pool, before the queue for the log stands, has no place ahead of others in that queue. The gateway does not know the link's rate until it has filled it.
 With the same rush and 9 slots in place of 200, 1 of 310 accepted payments expired, in one run on a very busy machine. With 14 and 30 slots, none of 195 and of 98 did.
+With 16 slots and 240 payments to 250 payees each, all sent at once, 199 of 208 did. That is the case of its script.
 Giving promised jobs the credit first, and booking their bytes against the link's rate, was not tried, for want of time. [The known issues](../../docs/known-issues.md) lead to its test.
+
+## A second attempt
+
+Another model built the rule by age: no promise while the oldest job's wait for a batch and the oldest unstored batch's add up to over 0.5 s, nor of a job that is on its way into the log. Calls stayed open meanwhile. It too gave no `accepted` in the first case, in two runs, and it too left the open one: 199 of 208 expired, and none over wide links. So it was dropped.
+
+It differed in one case of the gateway's test world. After a rush of 3.3 MB into an idle log that is wide but takes 0.3 s to store, it promised each of the next 100 payments in the pool's queue. The rule by bytes refused at least one, as queued.
+
+On top of it, every promise was held back for a second, so that the first proofs could show the queue. With 300 payments of 11 kB in the test world:
+
+| Accepted, and of those expired | Promised at once | After a second |
+|---|---|---|
+| The first proofs come at once | 219, 213 | 0, 0 |
+| All proofs come after 3 s, and the link narrows meanwhile | 300, 299 | 300, 299 |
+
+That stayed out too. It closes only the first case, it keeps every phone of a surge for a second with no fault, and 87 of the gateway's tests fail with it.
 
 ## Test
 

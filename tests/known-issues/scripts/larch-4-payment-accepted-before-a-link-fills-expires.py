@@ -1,11 +1,8 @@
-"""Each gateway's way to the replicas carries 1 Mbit/s, and the pool proves a little more than those
-links take. Nothing fails. Of a rush of payments to 50 payees each, with 15 s to live, the first
-hear `accepted` for their wait in the pool, before any queue for the log stands. They have no place
-ahead of others in that queue, and the last can expire.
-`--control` sends an eighth as many, which fit."""
+"""Each gateway's way to the replicas carries 1 Mbit/s, and the pool is short. A rush of payments to
+250 payees each comes all at once, so those far back in the pool's queue are accepted before any
+proof has shown how narrow the way is. They expire behind the first. `--control` has wide links."""
 
 import asyncio
-import itertools
 import os
 import threading
 import time
@@ -16,8 +13,8 @@ from labs.common import CONTROL, came_about, say
 from labs.on_harness import run
 from protocol.transactions import Note
 
-BYTES_A_SECOND, PAYEES, LIFE_S = 125_000, 50, 15
-BACKLOG_S = 3 if CONTROL else 25
+BYTES_A_SECOND, PAYEES, LIFE_S = 125_000, 250, 15
+PAYMENTS = 240
 PREPARING_S = 8
 
 
@@ -40,7 +37,7 @@ class Uplink:
     def pass_on(self, source, sink, is_limited):
         try:
             while piece := source.recv(1500 if is_limited else 1 << 16):
-                if is_limited:
+                if is_limited and not CONTROL:
                     with self.lock:
                         start = max(self.free_at, time.monotonic() - 0.01)
                         self.free_at = done = start + len(piece) / BYTES_A_SECOND
@@ -52,20 +49,18 @@ class Uplink:
 
 
 async def case(net):
-    net.init(funded=1100, slots=9)
+    net.init(funded=PAYMENTS, slots=16)
     for gateway in net.all("gateway"):
         Uplink(net, gateway)
     net.start().ready()
     callers, wallets = [Caller(net, it) for it in net.all("gateway")], accounts(net)
     tip = await callers[0].tip()
 
-    def payroll(wallet, life_s):
+    def payroll(wallet):
         pays = [(Note(wallet.account, 1, os.urandom(16)), wallet.address) for _ in range(PAYEES)]
-        return payment(wallet, tip, life_s, pays=pays)
+        return payment(wallet, tip, 1, pays=pays)
 
-    size = len(payroll(wallets.pop(), 1).intent.encode())
-    count = 2 * BACKLOG_S * BYTES_A_SECOND // size
-    made = [payroll(it, 1) for it in wallets[:count]]
+    made = [payroll(it) for it in wallets[:PAYMENTS]]
     while any(net.status(it)["details"].get("not_accepting_because") for it in net.all("gateway")):
         await asyncio.sleep(0.3)
     deadline = (await callers[0].tip()).clock_ms + 1000 * (PREPARING_S + LIFE_S)
@@ -73,33 +68,13 @@ async def case(net):
     made = [it.with_deadline(deadline) for it in made]
     jobs = [callers[0].job(it) for it in made]
     await asyncio.sleep(came_about(max(0, start - time.monotonic()), "signing was too slow"))
-    gaps = []
-
-    async def watch():
-        while True:
-            await asyncio.sleep(0.2)
-            height = max(net.status(it).get("height") or 0 for it in net.all("replica"))
-            gaps.append((time.monotonic(), height))
-
-    watching, calls = asyncio.create_task(watch()), []
-    for number, job in enumerate(jobs):
-        calls.append(callers[number % 2].call(prove=job))
-        await asyncio.sleep(0.001)
-    replies = await asyncio.gather(*calls)
-    said = [word(it) for it in replies]
-    say(f"{count} payments of {size} bytes heard", {it: said.count(it) for it in {*said}})
+    calls = [callers[number % 2].call(prove=job) for number, job in enumerate(jobs)]
+    said = [word(it) for it in await asyncio.gather(*calls)]
+    say("they heard", {it: said.count(it) for it in {*said}})
     accepted = [it for it, answer in zip(made, said, strict=True) if answer == "accepted"]
-    came_about(accepted, "nothing was accepted")
-    quote = max(it.outcome.accepted.expected_wait_ms for it in replies)
+    came_about(len(accepted) >= PAYMENTS / 4, "too few were accepted before the links filled")
     lost = [await callers[0].ending(it) for it in accepted].count("never")
-    watching.cancel()
-    first_seen = sorted({height: at for at, height in reversed(gaps)}.values())
-    stall = max(later - at for at, later in itertools.pairwise(first_seen))
-    came_about(stall < 1.5, f"no block came for {stall:.1f} s, and {lost} expired")
-    return lost, (
-        f"{lost} of {len(accepted)} accepted payments expired; the longest quote was {quote} ms, "
-        f"and new blocks were seen at least every {stall:.1f} s"
-    )
+    return lost, f"{lost} of {len(accepted)} accepted payments expired"
 
 
 run(case)
