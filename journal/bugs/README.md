@@ -289,7 +289,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - gateway-13: [When a queue moved, an account's first payment was put behind its second](gateway-13-first-tap-loses-its-place.md)
 - gorse-1: [A forced resume passes over a healthy store, and loses what its backup holds](gorse-1-forced-resume-passes-over-a-healthy-store-and-loses-what-its-backup-holds.md)
 - gorse-2: [Going back to 0.5.0 after a move of the store reads every disk as lost](gorse-2-going-back-to-0-5-0-after-a-move-reads-every-disk-as-lost.md)
-- gorse-3: [A snapshot from before a replaced store resumes only by giving up the backups](gorse-3-snapshot-from-before-a-replaced-store-resumes-only-by-giving-up-backups.md)
+- gorse-3: [A snapshot from before a replaced store resumes only by giving up the backups (open)](gorse-3-snapshot-from-before-a-replaced-store-resumes-only-by-giving-up-backups.md)
 - grocer-1: [`history --csv` read the passphrase twice](grocer-1-statement-reads-the-passphrase-twice.md)
 - grocer-2: [On a slow link, the statement failed while it waited for a note's block](grocer-2-statement-waits-for-a-block.md)
 - grocer-3: [`pay_request` made a new try under the link's key, not the caller's](grocer-3-pay-request-still-drops-the-key.md)
@@ -540,6 +540,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - record-12: [A rebuild over links that break never ends, and two false alarms](record-12-rebuild-over-breaking-links.md)
 - record-13: [Four answers that broke the gateway's own rules](record-13-accepted-and-refused-untruly.md)
 - record-14: [Replacing the TLS authority failed a second of reads](record-14-new-tls-authority-fails-reads.md)
+- reed-1: [Going back to 0.5.0 and to the old store stops the replicas at their next restart (open)](reed-1-going-back-to-a-barred-store-stops-the-replicas.md)
+- reed-3: [`tally status` failed all through the upgrade if an officer had been revoked](reed-3-status-fails-all-through-the-upgrade.md)
+- reed-4: [A move to another S3 server, in the restart of the upgrade, retires no notary (open)](reed-4-move-to-another-s3-server-in-the-upgrade-retires-nothing.md)
 - region-1: [A returning dispatcher takes every prover](region-1-a-returning-dispatcher-takes-every-prover.md)
 - region-3: [A gateway whose link is full sheds nothing](region-3-gateway-with-a-full-link-sheds-nothing.md)
 - region-4: [With many gateways, a flight from the mirrors does not end](region-4-feeds-of-many-gateways-keep-the-mirrors-behind.md)

@@ -1,4 +1,4 @@
-# gorse-3: a snapshot from before a replaced store resumes only by giving up the backups
+# gorse-3: a snapshot from before a replaced store resumes only by giving up the backups (open)
 
 **Found by** a model that tested the fixes to resumes and the operator's commands. Its report comes first.
 
@@ -16,9 +16,9 @@
 
 ## What became of it
 
-`adopt-store` now leaves `marks/adopted` in a store that replaces a lost one, and a resume lists the backups of such a store whatever mark a disk has.
-Neither idea above was built. An emptied replica may once have marked a bare mount point, so any mark is too little. Writing the old mark again would tell the snapshot that its old blocks are there, and would miss one from before two replacements.
+Commit 5615ae63 had `adopt-store` leave a mark `adopted`, and a resume then read such a store whatever mark a disk had. The steps above resumed.
+A model that tested that fix showed a worse bug (reed-2): the mark never goes, so a folder that had been adopted once passed for the store when the real one was not mounted. The resume then gave up a backup's payments unasked. The fix was undone.
 
-**Test.** `a_resume_of_snapshots_from_before_a_store_was_replaced_reads_the_new_ones_backups`. The steps above failed before the fix, and resumed after it.
+A whole one must order the adoption against the disk's mark, as by the chain and height at which it was made. That was not built. The change that caused this bug stays, since canal-4 lost payments.
 
-**Cost.** None.
+**Test.** Its script in `tests/known-issues` is expected to fail.

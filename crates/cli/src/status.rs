@@ -84,8 +84,9 @@ async fn check(operator: &Operator, survey: &Survey) -> Result<()> {
     let is_settled = survey.unsettled_gateway().is_none();
     ensure!(verdict.payments_work && is_settled, "{verdict}");
     operator.check_revocations_are_whole().await?;
+    // The upgrade's last step ends them.
     ensure!(
-        !operator.lists_revoked_officer()?,
+        !operator.lists_revoked_officer()? || operator.admits_release_5()?,
         "a revoked officer's certificates still count: run `tally tier officers`"
     );
     ensure!(

@@ -15,8 +15,6 @@ pub const MARK: &str = "store-mark";
 pub const MARK_COPY: &str = "store-mark-copy";
 /// Stands in for a mark that is lost. No store has it.
 const LOST: &str = "lost";
-/// In a store that has taken the place of a lost one.
-const ADOPTED: &str = "adopted";
 const MARKS: &str = "marks";
 const CONTENTS: &[u8] = b"tally store v1\n";
 const DIGITS: usize = 32;
@@ -51,7 +49,6 @@ impl Store {
             && !self.has(&name_of(&mark))?
         {
             self.check_founded()?;
-            self.put(&name_of(ADOPTED), Bytes::from_static(CONTENTS))?;
             *self.mark.lock() = Some(self.mark_anew(data)?);
         }
         self.forget_failure();
@@ -80,14 +77,9 @@ impl Store {
     }
 
     /// The same as [`check_mark`](Self::check_mark), but a folder with no mark needs some other's.
-    /// A store that the operator has adopted passes too, since a snapshot has the lost one's mark.
     pub fn check_is_used(&self) -> Result<()> {
-        let marks = self.list(MARKS)?.objects;
-        if marks.contains_key(ADOPTED) {
-            return Ok(());
-        }
         ensure!(
-            self.mark().is_some() || !marks.is_empty(),
+            self.mark().is_some() || !self.list(MARKS)?.objects.is_empty(),
             "no replica has used it, so it may not be mounted"
         );
         self.check_mark()

@@ -183,3 +183,20 @@ async fn the_upgrades_first_step_vouches_for_the_fees_of_an_earlier_base_tier() 
     let is_raised = async || bound().await.filter(|it| *it == 5000);
     eventually("the earlier bound is back", is_raised).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_officer_holds_up_no_rolling_upgrade() {
+    let network = Network::start_at_release_5().await;
+    let desk = network.dir().join("desk");
+    network.operator().issue_officer(&desk).await.unwrap();
+    for order in [
+        "tier base --balance-cap=1000000 --now",
+        "tier officers --now",
+    ] {
+        tally(network.dir(), order).await.success();
+    }
+    network.operator().revoke_named("officer-0").await.unwrap();
+    tally(network.dir(), "upgrade").await.success();
+    assert!(network.operator().lists_revoked_officer().unwrap());
+    assert!(status_names_the_hole(&network).await);
+}

@@ -2,12 +2,8 @@
 
 use std::fs;
 
-use super::{ALL, Replicas, flip_a_bit, objects, settings};
-use crate::{
-    harness::{eventually, text},
-    key_changes::register::tally,
-    replicas::rollbacks::Snapshot,
-};
+use super::{ALL, Replicas, flip_a_bit, settings};
+use crate::{harness::text, key_changes::register::tally, replicas::rollbacks::Snapshot};
 
 const CATALOG_SLOT_BYTES: u64 = 40;
 
@@ -154,31 +150,5 @@ async fn a_resume_names_the_backup_in_the_replicas_own_store_though_the_folder_n
         .await;
     replicas.edit_store_settings(|it| it["location"] = text(&other).into());
     let refused = tally(replicas.dir(), "backup resume --force").await;
-    refused.fails_with("holds payments that the disks lack");
-}
-
-#[tokio::test]
-async fn a_resume_of_snapshots_from_before_a_store_was_replaced_reads_the_new_ones_backups() {
-    let volume = tempfile::tempdir().unwrap();
-    let store = volume.path().join("store");
-    fs::create_dir(&store).unwrap();
-    let replicas = Replicas::start_with(settings(Some(text(&store)))).await;
-    for replica in ALL {
-        let is_marked = async || fs::metadata(replicas.data(replica).join("store-mark")).ok();
-        eventually("the replica has marked the store", is_marked).await;
-    }
-    replicas.notarize_the_tip().await;
-    let snapshot = Snapshot::of(&replicas);
-    replicas.restart_all().await;
-    for mark in objects(&store, "marks") {
-        fs::remove_file(mark).unwrap();
-    }
-    replicas.adopt_store().await.success();
-    replicas.pay_and_back_up().await;
-    replicas.notarize_the_tip().await;
-    replicas.kill_all();
-    snapshot.roll_back("");
-    ALL.iter().for_each(|it| replicas.start_node(*it));
-    let refused = tally(replicas.dir(), "backup resume").await;
     refused.fails_with("holds payments that the disks lack");
 }
