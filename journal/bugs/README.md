@@ -349,6 +349,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - larch-1: [One replica's wrong date ended every accepted payment when the replicas' machines restarted](larch-1-one-wrong-date-ends-accepted-payments-at-a-restart.md)
 - larch-2: [After a take-over, an accepted payment expired behind a parent with a later deadline](larch-2-accepted-payment-expires-behind-a-parent-with-a-later-deadline.md)
 - larch-3: [A block from before an outage reset a gateway's count, so the clock leapt past accepted payments](larch-3-late-block-resets-a-gateways-count.md)
+- larch-4: [Payments that queued for the log heard `accepted`, and expired (open)](larch-4-accepted-ignores-the-queue-for-the-log.md)
 - last-1: [A control from a second folder makes the resume drop a freeze](last-1-second-folder-makes-a-resume-drop-a-freeze.md)
 - last-2: [A resume lifts a freeze that another folder ordered later](last-2-resume-lifts-a-later-freeze.md)
 - last-3: [A killed replica's backup is pruned or passed over for one that holds less](last-3-killed-replicas-backup-is-passed-over.md)
@@ -526,6 +527,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - queue-2: [A job that was held in the pool hears "accepted" before its quote](queue-2-held-child-is-accepted-before-its-quote.md)
 - quince-1: [A repeat with another memo made a pair forget that an expiry was agreed](quince-1-another-memo-makes-a-pair-forget-an-agreed-expiry.md)
 - quince-2: [A new account whose only note is over its cap cannot cancel (open)](quince-2-new-account-over-its-cap-cannot-cancel.md)
+- quince-5: [A pair drops an expiry that only the survivor had confirmed (open)](quince-5-survivor-confirms-an-extension-that-is-later-dropped.md)
 - record-1: [After all replicas stopped at the peak, outcomes came late and gateways were overloaded twice](record-1-outcomes-come-late-after-an-outage.md)
 - record-2: [With no fault, accepted payments miss their deadline](record-2-accepted-payments-miss-their-deadline.md)
 - record-3: [After an outage of the pool, some receipts take over 5 s](record-3-receipts-after-an-outage-of-the-pool.md)
