@@ -1,6 +1,6 @@
-"""A pair's leader is killed during extensions, and callers repeat them on the survivor, which answers
-with the later expiry. That server is then killed too, and leads on a backup past the first expiry.
-With --control both are killed at once."""
+"""A pair's leader is killed during extensions, and callers repeat them on the survivor, which
+answers with the later expiry. That server is then killed too, and leads on a backup past the
+first expiry. With --control both are killed at once."""
 
 import itertools
 import random
