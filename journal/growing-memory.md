@@ -64,3 +64,14 @@ We did not shrink the spares, since they exist to save cache misses in large blo
 So a replica had **not levelled off** after 70 minutes, and still gained about 330 bytes for each transaction. With the small cache it gained about 150 from 240,000 on, and had 387 MB at 760,000, after 32 minutes.
 A little over half of the growth is therefore the cache of recent blocks, which at this load needs well over an hour to fill. The newest nullifier tree also grows until its era ends, by up to 100 bytes a claim.
 That and the spares may explain the rest, but we took no profile, so a leak is not ruled out. The next run should have small eras too. In the long run, gateways, the dispatcher and the prover stayed within 7 MB of their first reading.
+
+## With small eras
+
+a0bef2b0 ran for 85 minutes at 420 transactions a second, from 5,000 wallets, with 16,384 notes in an era and 16 MiB of `recent_block_bytes`. The machine was very busy. These are anonymous resident MB, for the mean of three replicas.
+
+| Minutes | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 |
+|---|---|---|---|---|---|---|---|---|
+| A replica | 385 | 414 | 431 | 435 | 439 | 446 | 457 | 473 |
+
+From minute 30 on a replica gained about 33 bytes for each transaction, a tenth of the earlier figure. So the cache and the newest era explain most of the growth. It still had not levelled off, and we took no profile, so a small leak is not ruled out.
+The gateway, a dispatcher and the prover gained at most 4 MB after minute 10.

@@ -545,6 +545,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - reed-1: [Going back to 0.5.0 and to the old store stops the replicas at their next restart (open)](reed-1-going-back-to-a-barred-store-stops-the-replicas.md)
 - reed-3: [`tally status` failed all through the upgrade if an officer had been revoked](reed-3-status-fails-all-through-the-upgrade.md)
 - reed-4: [A move to another S3 server, in the restart of the upgrade, retires no notary (open)](reed-4-move-to-another-s3-server-in-the-upgrade-retires-nothing.md)
+- reed-5: [Removing the replicas that knew the store by another path raises a false alarm (open)](reed-5-removal-of-replicas-with-another-path-raises-a-false-alarm.md)
 - region-1: [A returning dispatcher takes every prover](region-1-a-returning-dispatcher-takes-every-prover.md)
 - region-3: [A gateway whose link is full sheds nothing](region-3-gateway-with-a-full-link-sheds-nothing.md)
 - region-4: [With many gateways, a flight from the mirrors does not end](region-4-feeds-of-many-gateways-keep-the-mirrors-behind.md)
