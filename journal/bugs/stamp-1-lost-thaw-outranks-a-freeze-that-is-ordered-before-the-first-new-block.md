@@ -1,6 +1,6 @@
 # stamp-1: a lost thaw outranked a freeze that was ordered before the first new block
 
-**Found by** CI, where `a_lost_restriction_yields_to_another_folders_later_lifting` failed once. A model traced it.
+**Found by** CI, where `a_lost_restriction_yields_to_another_folders_later_lifting` failed once. A model traced it, and saw it again in 1 of 151 runs.
 
 **How it showed.** After a rollback that nothing showed, one folder turned permits off, and another's resume turned them on again. It goes the other way too: a confirmed freeze was lifted by an earlier, lost thaw.
 

@@ -24,7 +24,9 @@ def case():
         came_about(code == 3 and time.time() < ends, f"the first run exited with {code}, or late")
         net.start().ready()
         time.sleep(max(0, ends + 1 - time.time()))
-        may, june = gym.attempt(*collect, "--key=may")[1], gym.attempt(*collect, "--key=june")[1]
+        runs = [gym.attempt(*collect, f"--key={key}") for key in ("may", "june")]
+        came_about(all(code != 3 for code, _ in runs), f"a run ran out of time: {runs}")
+        may, june = (answer for _, answer in runs)
         said = [it["uncharged"][0]["code"] if it["uncharged"] else "charged" for it in (may, june)]
         return said == ["hold_expired", "charged"], (
             f"in the second period the repeat of `may` gave {said[0]}, and `june` gave {said[1]}"

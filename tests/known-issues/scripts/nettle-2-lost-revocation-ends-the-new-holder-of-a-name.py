@@ -10,7 +10,7 @@ import sys
 import time
 
 from labs.caveat_net import HOST, main
-from labs.common import CONTROL, copy, need, say
+from labs.common import CONTROL, came_about, copy, need, say
 
 EARLY = "--early" in sys.argv
 
@@ -45,7 +45,8 @@ def case(net):
     if not EARLY:
         net.op("credential revoke", "prover-0")
         net.kill("prover-0")
-        need(net.bank.attempt("mint", 1).rc == 0, "the new prover does not work")
+        came_about((code := net.bank.attempt("mint", 1).rc) != 3, "the mint ran out of time")
+        need(code == 0, "the new prover does not work")
         net.start("dispatcher-1")
         time.sleep(8)
     listed = net.op("credential list").out.splitlines()

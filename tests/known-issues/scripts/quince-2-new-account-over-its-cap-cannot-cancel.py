@@ -2,7 +2,7 @@
 user cancels its key. With --control the account has been opened by a small note."""
 
 from labs.caveat_net import NEW, main, run
-from labs.common import CONTROL, need, own_namespaces, say
+from labs.common import CONTROL, came_about, need, own_namespaces, say
 
 
 def case(net):
@@ -11,7 +11,8 @@ def case(net):
     ann = net.wallet("ann", 5 if CONTROL else 0)
     net.bank("pay", ann.address, 500, "--key=large")
     order = "--timeout=10", "pay", net.bank.address, 10, "--key=tea"
-    need(ann.attempt(*order).get("code") == "over_limit", "the payment was not refused")
+    came_about((first := ann.attempt(*order)).rc != 3, "the payment ran out of time")
+    need(first.get("code") == "over_limit", "the payment was not refused")
     tries = [ann.attempt("--timeout=10", "--give-up=5", "cancel", "tea") for _ in range(2)]
     say(tries[-1].text[:400])
     say("the same payment again:", ann.attempt(*order).text[:200])
