@@ -257,6 +257,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Tests that changed after 8614a585](changed-tests-7.md)
 - [Tests that changed after 07ea9217](changed-tests-8.md)
 - [Tests that changed after 9177c209](changed-tests-9.md)
+- [Tests that changed after a0bef2b0](changed-tests-10.md)
 - [The verdicts on tests that were eased before 0.5.0](eased-tests.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.md)
 - [Contradictions in the documents of 0.5.0](contradictions-in-the-docs.md)
