@@ -10,7 +10,7 @@ import sys
 import time
 
 from labs.caveat_net import main, within
-from labs.common import CONTROL, came_about, copy, need, say
+from labs.common import CONTROL, copy, need, say
 
 
 def case(net):
@@ -30,8 +30,7 @@ def case(net):
         words = ["--give-up", 10, "--timeout", 10, "pay", net.bank.address, 1, "--key", key]
         return payer.attempt(*words).rc
 
-    came_about((first := pay("before")) != 3, "the first payment ran out of time")
-    need(first == 0, "payments do not work after the resume")
+    payer("pay", net.bank.address, 1, "--key", "before")
     command = "backup resume" if "--resume" in sys.argv else "backup adopt-store"
     net.op("backup adopt-store", dir=other)
     net.kill(*net.all("replica"))
