@@ -206,3 +206,23 @@ It shows no cost. They took turns for three runs each, on the same kind of machi
 | Transactions a second | 13,005; 12,997; 13,049 | 13,002; 13,050; 13,008 |
 | Ordinary p99, ms | 513; 511; 509 | 509; 509; 509 |
 | Servers' µs for a transaction | 235; 227; 218 | 217; 222; 218 |
+
+## All the fixes, up to f2a8d536
+
+Neither workload shows a cost beyond the spread of its runs. In the surge the servers' median CPU for a transaction is 4% higher, and as many payments hear `accepted`.
+The old program is 8614a585. They took turns for three rounds each, on the same kind of machine and with the same two commands as above. All twelve runs were valid and had a clean audit, no late outcome, and no accepted payment that did not commit.
+The CPUs waited **43.7**, 0.7 and 1.1 s for the host in the old program's rounds, and 1.1, 3.9 and 0.8 s in the new one's.
+
+| | 8614a585 | f2a8d536 |
+|---|---|---|
+| Evening: transactions a second | 13,045; 13,056; 12,999 | 13,008; 13,028; 13,052 |
+| Ordinary p99, ms | 520; 507; 509 | 508; 510; 509 |
+| Servers' µs for a transaction | 248; 199; 209 | 216; 225; 214 |
+| Surge: transactions a second | 5,278; 5,305; 5,306 | 5,268; 5,428; 5,317 |
+| Unpaid, % | 7.98; 7.97; 7.94 | 7.98; 7.93; 7.89 |
+| Servers' µs for a transaction | 566; 546; 558 | 595; 583; 543 |
+| Of those, the gateways' | 289; 289; 294 | 324; 310; 292 |
+| Told `accepted` | 73,201; 72,963; 73,136 | 73,157; 72,737; 73,327 |
+| Unclaimed at the end | 49,365; 49,464; 49,475 | 49,465; 49,518; 49,571 |
+
+The earlier comparison found 9% more CPU in the surge, worse in every run, so some cost there is likely. Ruled accounts, a shop's pair and the time until `accepted` were not timed on this program.

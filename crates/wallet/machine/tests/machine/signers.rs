@@ -143,3 +143,26 @@ fn a_signers_hold_that_is_given_as_an_outage_ends_keeps_its_life() {
     assert!(expires_ms > world.chain.tip().clock_ms + 57_000);
     assert_eq!(owner.asked.len(), 1);
 }
+
+#[test]
+fn a_claim_that_was_declined_before_a_payment_was_given_does_not_refuse_it() {
+    let mut world = World::new();
+    let (mut owner, _) = Owner::new(&mut world, Duration::ZERO);
+    let mut payer = world.device(1);
+    world.tap_reclaimable(&mut payer, "sale", owner.device.address(), 0);
+    world.finish(&mut [&mut payer]);
+    owner.device.claim();
+    world.run(8, &mut [&mut owner.device]);
+    let asked = owner.device.events.iter().find_map(|it| match it {
+        Event::NeedsSignature(request) => Some(request.message),
+        _ => None,
+    });
+    owner.device.handle_signature(asked.unwrap(), None);
+    owner.answered = 1;
+    world.exchange(&mut owner.device);
+
+    let beyond = owner.device.progress().state.unwrap().balance + 1;
+    world.tap(&mut owner.device, "rent", payer.address(), beyond);
+    owner.run(&mut world, 10 * SECOND);
+    assert!(matches!(owner.device.outcome("rent"), Some(Ok(_))));
+}

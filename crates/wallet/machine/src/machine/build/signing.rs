@@ -139,6 +139,8 @@ impl Step<'_> {
         }
         if keys.is_empty() {
             self.forbid_claims(goal, nonce, Forbidden::Declined, self.core.next_call);
+            // So that an order counts as later even if no call comes in between.
+            self.core.next_call += 1;
         }
         // The orders behind it are planned in the next round.
         self.work.alarm = Some(self.now);
