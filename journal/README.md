@@ -261,6 +261,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The verdicts on tests that were eased before 0.5.0](eased-tests.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.md)
 - [Contradictions in the documents of 0.5.0](contradictions-in-the-docs.md)
+- [The bugs' own scripts, run again on 0.6.0](scripts-on-0.6.md)
 - [Fresh tests of the fixes](fresh-tests/README.md)
   - [A fresh test of the fixes under "Accepted"](fresh-tests/accepted.md)
   - [A fresh test of the wallet's command line, payouts, HTTP API and Python binding](fresh-tests/clients.md)

@@ -69,3 +69,7 @@ The cases of moss-1, nettle-2, osier-4 and quince-2 each broke if one step ran o
 | `restore_and_resume` | Only the test of a second resume gives up backups |
 | The leader whose gateways are lost | It waits for the leap, and still demands exactly one |
 | `wallets/safeguards.rs` | It is named in its module. The test that went out with the attempt at heron-2 has two in its place |
+
+## What was mended afterwards
+
+osier-4's two waits, the last assertion of `only_a_second_try_waits…` and larch-4's check for a stall were then changed as this reading proposed.

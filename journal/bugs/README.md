@@ -594,7 +594,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - rollout-5: [Removed replicas fail the status in every other folder](rollout-5-removed-replicas-fail-status-in-every-other-folder.md)
 - rollout-6: [The upgrade brings revoked nodes back](rollout-6-upgrade-brings-revoked-nodes-back.md)
 - rollout-7: [`tally balancers` fails after a renewal](rollout-7-balancers-fails-after-a-renewal.md)
-- rollout-8: [An old copy puts a stolen zone key back](rollout-8-old-copy-puts-a-stolen-zone-key-back.md)
+- rollout-8: [An old copy puts a stolen zone key back (open in part)](rollout-8-old-copy-puts-a-stolen-zone-key-back.md)
 - rollout-9: [A renewal from a second copy stops payments](rollout-9-renewal-from-a-second-copy-stops-payments-and-status-passes.md)
 - rollout-10: [The upgrade finished beside an older gateway, which later stopped serving](rollout-10-upgrade-finishes-beside-a-gateway-of-0.4.0.md)
 - rollout-11: [`revoke device-0` revokes another account's device without asking](rollout-11-repeated-revoke-takes-another-accounts-device.md)

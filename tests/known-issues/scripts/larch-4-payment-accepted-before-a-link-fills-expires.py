@@ -3,6 +3,7 @@
 proof has shown how narrow the way is. They expire behind the first. `--control` has wide links."""
 
 import asyncio
+import itertools
 import os
 import threading
 import time
@@ -68,12 +69,25 @@ async def case(net):
     made = [it.with_deadline(deadline) for it in made]
     jobs = [callers[0].job(it) for it in made]
     await asyncio.sleep(came_about(max(0, start - time.monotonic()), "signing was too slow"))
+    seen = []
+
+    async def watch():
+        while True:
+            await asyncio.sleep(0.2)
+            height = max(net.status(it).get("height") or 0 for it in net.all("replica"))
+            seen.append((time.monotonic(), height))
+
+    watching = asyncio.create_task(watch())
     calls = [callers[number % 2].call(prove=job) for number, job in enumerate(jobs)]
     said = [word(it) for it in await asyncio.gather(*calls)]
     say("they heard", {it: said.count(it) for it in {*said}})
     accepted = [it for it, answer in zip(made, said, strict=True) if answer == "accepted"]
     came_about(len(accepted) >= PAYMENTS / 4, "too few were accepted before the links filled")
     lost = [await callers[0].ending(it) for it in accepted].count("never")
+    watching.cancel()
+    first_seen = sorted({height: at for at, height in reversed(seen)}.values())
+    stall = max(later - at for at, later in itertools.pairwise(first_seen))
+    came_about(stall < 1.5, f"no block came for {stall:.1f} s, and {lost} expired")
     return lost, f"{lost} of {len(accepted)} accepted payments expired"
 
 

@@ -36,7 +36,7 @@ def case(net):
     net.kill(*net.all("replica"))
     net.store.rename(net.root / "away")
     net.start()
-    need(within(30, lambda: "adopt-store" in str(net.alarms())), "no alarm names the command")
+    need(within(60, lambda: "adopt-store" in str(net.alarms())), "no alarm names the command")
     time.sleep(3)
     say(net.op(command, dir=other if CONTROL else net.dir, check=False).text)
     shutil.rmtree(net.store, ignore_errors=True)

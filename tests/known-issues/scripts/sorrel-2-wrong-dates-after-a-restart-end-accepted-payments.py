@@ -26,7 +26,10 @@ async def case(net):
     net.start(*net.all("replica"), program=rebooted)
     lost = [await caller.ending(it) for it in accepted].count("never")
     moved = ((await caller.tip()).clock_ms - before.clock_ms) / 1000
-    return lost, f"{lost} of {len(accepted)} accepted payments expired; the clock moved {moved:.0f} s"
+    return (
+        lost,
+        f"{lost} of {len(accepted)} accepted payments expired; the clock moved {moved:.0f} s",
+    )
 
 
 run(case)

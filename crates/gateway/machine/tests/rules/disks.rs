@@ -121,7 +121,7 @@ fn only_a_second_try_waits_for_answers_that_arrive_and_only_on_its_own_connectio
     run_beside(&mut world, ReadKind::Paged, 100);
     assert!(stuck[0].waits());
     run_beside(&mut world, ReadKind::Small, 25);
-    assert!(!stuck[0].waits());
+    assert!(stuck[0].cause() == Cause::Overloaded);
 }
 
 #[test]
