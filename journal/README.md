@@ -226,6 +226,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The check on one machine, after those changes](independent-check-8.md)
 - [The independent check of mirrors, regions, holds and policies](independent-check-9.md)
 - [The independent check on one machine and beside a country's load](independent-check-10.md)
+- [The independent check of 0.6.0 on one machine](independent-check-11.md)
 - [The bugs of 675d7b9a, before and after](bugs-before-and-after.md)
 - [After an outage](after-an-outage.md)
 - [The live page](live-page.md)
