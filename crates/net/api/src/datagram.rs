@@ -241,8 +241,6 @@ impl Parts {
 /// Whether a datagram may carry this call: it is small, it is not a long wait, and the answer is
 /// cheap. The sender's address may be forged, so nothing costly is done for it.
 pub fn may_carry(call: &CallBody) -> bool {
-    // What `Call`, the message's prefix and sealing add.
-    const WRAPPING_BYTES: usize = 88;
     let is_brief = match call {
         CallBody::GetBlock(_) | CallBody::GetTransactions(_) => false,
         CallBody::GetNotes(call) => call.wait_ms == 0,
@@ -251,7 +249,14 @@ pub fn may_carry(call: &CallBody) -> bool {
         CallBody::GetNotePaths(call) => call.positions.len() <= MAX_LISTED,
         _ => true,
     };
-    is_brief && call.encoded_len() + WRAPPING_BYTES <= usize::from(MAX_REQUEST_PACKETS) * PART_BYTES
+    is_brief && sealed_bytes(call, 0) <= usize::from(MAX_REQUEST_PACKETS) * PART_BYTES
+}
+
+/// The most that a call takes once it is sealed, and padded to fill so many `packets`.
+pub fn sealed_bytes(call: &CallBody, packets: u8) -> usize {
+    // What `Call`, the message's prefix and sealing add.
+    const WRAPPING_BYTES: usize = 88;
+    (call.encoded_len() + WRAPPING_BYTES).max(usize::from(packets) * PART_BYTES)
 }
 
 /// A call, and what goes with it in a datagram.

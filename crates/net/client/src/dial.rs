@@ -31,8 +31,6 @@ pub struct Dialer {
     pub(crate) trust: Trust,
     pub(crate) traffic: Arc<TrafficCounter>,
     pub(crate) packets: PacketSizes,
-    /// Its client has no other address to turn to.
-    pub(crate) is_alone: bool,
     name: Arc<ServerName<'static>>,
     tls: Arc<ClientConfig>,
 }
@@ -49,7 +47,6 @@ impl Dialer {
             name: ServerName::try_from(name)?.to_owned().into(),
             tls,
             packets: PacketSizes::SERVER,
-            is_alone: false,
             traffic: Arc::default(),
             trust: trust.clone(),
         })

@@ -52,7 +52,7 @@ impl Gateways {
             Ok((gateways.dialer(address)?, keys.get(index).copied()))
         };
         let list = addresses.iter().enumerate().map(gateway);
-        gateways.list = shared(list.collect::<Result<_>>()?);
+        gateways.list = list.collect::<Result<_>>()?;
         Ok(gateways)
     }
 
@@ -95,7 +95,7 @@ impl Gateways {
         let is_changed = is_changed && !list.is_empty();
         Self {
             list: if is_changed {
-                shared(list)
+                list.into()
             } else {
                 self.list.clone()
             },
@@ -121,10 +121,4 @@ impl Gateways {
         dialer.packets = PacketSizes::BACK_END;
         Ok(dialer)
     }
-}
-
-fn shared(mut list: Vec<(Dialer, Option<SealingKey>)>) -> Arc<[(Dialer, Option<SealingKey>)]> {
-    let is_alone = list.len() == 1;
-    list.iter_mut().for_each(|it| it.0.is_alone = is_alone);
-    list.into()
 }

@@ -1,31 +1,34 @@
 //! Calls to gateways or replicas. A [`Link`] carries them to one server, by datagram or on a
-//! session, and a [`Client`] moves between several.
+//! session, and a [`Client`] moves between several. Both are handles to a [`machine::Machine`], which
+//! makes every decision and does no I/O.
 
-mod black_hole;
-mod budget;
 pub mod channel;
 mod client;
-mod delivery;
 mod dial;
+mod driver;
 mod gateways;
+mod learned;
 mod link;
-mod memory;
+pub mod machine;
 pub mod names;
-mod ranking;
 mod reads;
+mod relay;
 mod renewal;
+mod sealed;
 mod sent;
 pub mod sockets;
 mod traffic;
 pub mod trust;
 pub mod wire;
 
-pub use client::{Client, Connection};
+pub use client::Client;
 pub use dial::{Dialer, GATEWAY_NAME};
 pub use gateways::Gateways;
-pub use link::{Link, Patience};
-pub use memory::Learned;
+pub use learned::Learned;
+pub use link::Link;
+pub use machine::{Connection, Patience};
 pub use reads::{CheckedReader, ReadError};
+pub use sealed::{Opened, Sealed};
 pub use sent::Sent;
 pub use traffic::Traffic;
 pub use trust::Trust;

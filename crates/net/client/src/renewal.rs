@@ -61,11 +61,11 @@ impl Client {
         };
         let _turn = renewal.fetching.lock().await;
         // One gateway may be ahead of another.
-        for first in 0..self.0.link_count() {
+        for first in 0..self.0.links.len() {
             if !trust.is_behind() {
                 return;
             }
-            let first = self.first_choice(self.0.seed) + first;
+            let first = self.0.first_choice() + first;
             let body = Call::Genesis.at_least(0).into();
             let asked = Sent::reply(|done| self.0.send_from(first, body, Box::new(done)));
             let Ok(reply) = timeout(2 * SLOWEST_ROUND_TRIP, asked).await else {
@@ -94,8 +94,12 @@ impl Client {
         let amended = gateways.amended();
         if !Arc::ptr_eq(&amended.list, &gateways.list) {
             let _runtime = renewal.runtime.enter();
-            let next = Self::phone_over(&amended, self.0.learned(), sockets.clone());
-            next.expect_money(self.0.expects_money());
+            let learned = self
+                .0
+                .driver()
+                .store(|it, machine| it.learned(machine.known()).clone());
+            let next = Self::phone_over(&amended, learned.unwrap_or_default(), sockets.clone());
+            next.expect_money(self.0.driver().read(|it, _| it.expects_money()));
             _ = renewal.successor.set(next);
         }
         *gateways = amended;

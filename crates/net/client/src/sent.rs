@@ -5,43 +5,34 @@ use std::sync::{Arc, Weak};
 use tally_api::{Cause, Refusal, ReplyBody};
 use tokio::sync::oneshot;
 
-use crate::{delivery::Delivery, link::Shared};
+use crate::{driver::Driver, machine::CallId};
 
 pub(crate) type Done = Box<dyn FnOnce(ReplyBody) + Send>;
 
 /// A call under way. Dropping this does nothing.
 #[derive(Default)]
-pub struct Sent(Option<Place>);
-
-enum Place {
-    Link(Weak<Shared>, u64),
-    Delivery(Weak<Delivery>),
-}
+pub struct Sent(Option<(Weak<Driver>, CallId)>);
 
 impl Sent {
-    pub(crate) fn on_link(link: &Arc<Shared>, id: u64) -> Self {
-        Self(Some(Place::Link(Arc::downgrade(link), id)))
+    pub(crate) fn new(driver: &Arc<Driver>, call: CallId) -> Self {
+        Self(Some((Arc::downgrade(driver), call)))
     }
 
-    pub(crate) fn by(delivery: &Arc<Delivery>) -> Self {
-        Self(Some(Place::Delivery(Arc::downgrade(delivery))))
+    fn call(&self) -> Option<(Arc<Driver>, CallId)> {
+        let (driver, call) = self.0.as_ref()?;
+        Some((driver.upgrade()?, *call))
     }
 
-    /// False once a call of a [`Client`](crate::Client) has ended, or its link has gone.
+    /// False once the call has ended, or its link has gone.
     pub fn is_under_way(&self) -> bool {
-        match &self.0 {
-            Some(Place::Link(link, _)) => link.strong_count() > 0,
-            Some(Place::Delivery(delivery)) => delivery.strong_count() > 0,
-            None => false,
-        }
+        self.call()
+            .is_some_and(|(driver, call)| driver.has_call(call))
     }
 
     /// Tells the server that nobody waits, and drops the callback if it has not been called.
     pub fn cancel(self) {
-        match self.0 {
-            Some(Place::Link(link, id)) if let Some(link) = link.upgrade() => link.cancel(id),
-            Some(Place::Delivery(it)) if let Some(delivery) = it.upgrade() => delivery.cancel(),
-            _ => {}
+        if let Some((driver, call)) = self.call() {
+            driver.cancel(call);
         }
     }
 

@@ -3,11 +3,14 @@
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
-    hash::{BuildHasher, Hash},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Context, Poll},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tally_protocol::hpke::SealingSecret;
@@ -56,6 +59,10 @@ pub struct DatagramServer<H, A> {
     handler: Arc<H>,
     secret: Arc<SealingSecret>,
     replays: Arc<SharedReplays>,
+    /// Keeps a sender from choosing the id under which its address is treated fairly.
+    salt: u64,
+    /// The ms of its last turn.
+    clock: Arc<AtomicU64>,
     /// The newer generation, then the older.
     arriving: [HashMap<(A, u64), Parts>; 2],
     /// Oldest first.
@@ -109,6 +116,12 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         Self::sharing(handler, secret.into(), SharedReplays::new(now).into())
     }
 
+    /// For a simulation, in which the same address must get the same [`ConnectionId`] in every run.
+    #[must_use]
+    pub fn with_salt(self, salt: u64) -> Self {
+        Self { salt, ..self }
+    }
+
     /// For another socket of the same gateway.
     #[must_use]
     pub fn another_door(&self) -> Self {
@@ -125,6 +138,8 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             handler,
             secret,
             replays,
+            salt: rand::random(),
+            clock: Arc::default(),
             arriving: Default::default(),
             unopened: VecDeque::new(),
             unacknowledged: 0,
@@ -172,6 +187,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
 
     /// Opens the oldest requests, and hands their calls to the handler. Returns whether some still wait.
     pub fn end_turn(&mut self, now: Duration) -> bool {
+        self.clock.store(now.as_millis() as u64, Relaxed);
         while let Some(stale) = (self.unopened).pop_front_if(|it| now >= it.came + UNOPENED_WAIT) {
             self.known.remove(&(stale.from, stale.call));
             self.ask_to_wait(&stale);
@@ -281,9 +297,11 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             Freshness::Unknown if is_payment => None,
             Freshness::Unknown | Freshness::Seen => return None,
         };
+        let address = BuildHasherDefault::<DefaultHasher>::new().hash_one((self.salt, from));
         let route = Arc::new(ByDatagram {
-            connection: ConnectionId(self.known.hasher().hash_one(from) | ConnectionId::DATAGRAM),
-            arrived: Instant::now(),
+            connection: ConnectionId(address | ConnectionId::DATAGRAM),
+            waits_until_ms: (now + CALLER_WAITS).as_millis() as u64,
+            clock: self.clock.clone(),
             replies: self.reply_sender.clone(),
         });
         let responder = Responder::new(route, Slot::new(0, 0));
@@ -359,7 +377,8 @@ fn cost(parts: &[u8]) -> usize {
 
 struct ByDatagram {
     connection: ConnectionId,
-    arrived: Instant,
+    waits_until_ms: u64,
+    clock: Arc<AtomicU64>,
     replies: mpsc::UnboundedSender<(CallerId, ReplyBody)>,
 }
 
@@ -369,7 +388,7 @@ impl Route for ByDatagram {
     }
 
     fn is_gone(&self, _: Slot) -> bool {
-        self.arrived.elapsed() > CALLER_WAITS
+        self.clock.load(Relaxed) > self.waits_until_ms
     }
 
     fn connection(&self) -> ConnectionId {

@@ -4,11 +4,9 @@
 use std::time::Duration;
 
 use tally_health::{Margin, Silence};
-use tally_timing::{
-    HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, READING_LIFE, RoundTrip, SLOWEST_BYTES_PER_SECOND,
-    SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
-};
-use tokio::time::Instant;
+use tally_timing::{HICCUP, READING_LIFE, RoundTrip, SLOWEST_ROUND_TRIP};
+
+use crate::machine::{Heard, Patience};
 
 /// What a proxy or a radio may pass on in one piece: two TLS records.
 const BURST_BYTES: usize = 32 << 10;
@@ -20,7 +18,7 @@ const BURST_TIME: Duration = Duration::from_secs(1);
 const MEASURE_EVERY: Duration = READING_LIFE.saturating_mul(2);
 /// How long after its round trip a payer still waits for an answer that is due at once. It can be
 /// this short because the copy goes only to a gateway that has answered meanwhile.
-pub(super) const HEDGE: Margin = Margin {
+pub(in crate::machine) const HEDGE: Margin = Margin {
     eighths: 10,
     slack: Duration::from_millis(25),
 };
@@ -37,57 +35,9 @@ const REPLACE_AFTER: Duration = HICCUP.saturating_mul(4);
 /// A server that has answered this many pings since the last call is waiting itself.
 const PONGS_OF_A_LONG_WAIT: u32 = 4;
 
-/// What a link assumes until it has measured better.
-#[derive(Debug, Clone, Copy)]
-pub struct Patience {
-    pub(crate) round_trip: Duration,
-    /// A server that owes an answer is pinged after this much silence.
-    pub(super) quiet: Duration,
-    /// The same in a long wait, when every phone has a call under way.
-    pub(super) quiet_in_a_long_wait: Duration,
-    pub(super) check_period: Duration,
-    slowest_bytes_per_second: u64,
-    /// No stutter excuses a longer silence.
-    longest_excuse: Duration,
-    dead_after: Duration,
-    pub(super) idle_ping: Duration,
-}
-
-impl Patience {
-    pub const PHONE: Self = Self {
-        round_trip: PHONE_ROUND_TRIP,
-        // A calm payment then needs one ping, and few need two.
-        quiet: Duration::from_millis(250),
-        quiet_in_a_long_wait: STALL.checked_div(2).unwrap(),
-        check_period: HICCUP.checked_div(4).unwrap(),
-        slowest_bytes_per_second: SLOWEST_BYTES_PER_SECOND,
-        longest_excuse: STALL.checked_div(2).unwrap(),
-        dead_after: SLOWEST_ROUND_TRIP.saturating_mul(3),
-        // Well inside the four minutes for which a common load balancer remembers a connection.
-        idle_ping: IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(3),
-    };
-    pub const BACK_END: Self = Self {
-        // A busy link brings receipts with every block, and then needs no ping.
-        quiet: Duration::from_millis(150),
-        quiet_in_a_long_wait: Duration::from_millis(150),
-        idle_ping: STALL.checked_div(2).unwrap(),
-        ..Self::PHONE
-    };
-    pub const SERVER: Self = Self {
-        round_trip: ZONE_ROUND_TRIP,
-        quiet: HICCUP.saturating_mul(3),
-        quiet_in_a_long_wait: HICCUP.saturating_mul(3),
-        check_period: HICCUP.checked_div(2).unwrap(),
-        slowest_bytes_per_second: 16 * SLOWEST_BYTES_PER_SECOND,
-        longest_excuse: Duration::ZERO,
-        dead_after: STALL,
-        idle_ping: STALL.checked_div(2).unwrap(),
-    };
-}
-
 /// Who waits for what the server owes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Urgency {
+pub(in crate::machine) enum Urgency {
     /// A phone's payment, or a call by datagram.
     Payer,
     Usual,
@@ -98,7 +48,7 @@ pub(super) enum Urgency {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(in crate::machine) enum Verdict {
     /// The server owes nothing.
     Idle,
     Waiting,
@@ -107,53 +57,45 @@ pub(super) enum Verdict {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Heard {
-    Message,
-    PartOfAMessage,
-    /// The server says that our bytes are arriving.
-    Filler,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Ping {
     None,
     Wanted,
-    Sent(Instant),
+    Sent(Duration),
 }
 
 /// Checks that would find nothing, and are counted afterwards instead of being made.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Nap {
-    start: Instant,
+pub(in crate::machine) struct Nap {
+    start: Duration,
     period: Duration,
     checks: u32,
 }
 
 impl Nap {
-    fn periods_until(&self, now: Instant) -> u32 {
+    fn periods_until(&self, now: Duration) -> u32 {
         (now - self.start).div_duration_f64(self.period) as u32
     }
 
     /// When the next real check is due, if nothing cuts the nap short.
-    pub fn end(&self) -> Instant {
+    pub fn end(&self) -> Duration {
         self.start + self.period * (self.checks + 1)
     }
 
     /// The same, if it is cut short `now`.
-    pub fn end_early(&self, now: Instant) -> Instant {
+    pub fn end_early(&self, now: Duration) -> Duration {
         (self.start + self.period * (self.periods_until(now) + 1)).min(self.end())
     }
 
     /// A process that overslept may not have read its answer yet, so that time counts against the nap.
-    fn skipped(&self, now: Instant) -> u32 {
+    fn skipped(&self, now: Duration) -> u32 {
         let periods = self.periods_until(now);
         let overslept = periods.saturating_sub(self.checks + 1);
         periods.min(self.checks).saturating_sub(overslept)
     }
 }
 
-pub(super) struct Liveness {
-    patience: Patience,
+pub(in crate::machine) struct Liveness {
+    pub patience: Patience,
     pub is_late: bool,
     /// The handshake is done, or a datagram acknowledged. Until then an answer is due at once.
     pub is_greeted: bool,
@@ -176,7 +118,7 @@ pub(super) struct Liveness {
     most_bytes_in_a_check: u64,
     ping: Ping,
     pongs_since_call: u32,
-    measured_at: Option<Instant>,
+    measured_at: Option<Duration>,
     nap: Option<Nap>,
 }
 
@@ -204,8 +146,8 @@ impl Liveness {
     }
 
     /// Any sign of life.
-    pub fn stir(&mut self) {
-        self.end_nap();
+    pub fn stir(&mut self, now: Duration) {
+        self.end_nap(now);
         self.stutter = (self.stutter.max(self.silence.length())).min(self.patience.longest_excuse);
         self.silence.end();
         (self.asked_at, self.is_late, self.has_written) = (None, false, false);
@@ -251,16 +193,16 @@ impl Liveness {
         self.has_written || self.ping != Ping::None || self.is_in_transfer()
     }
 
-    pub fn want_ping(&mut self) {
+    pub fn want_ping(&mut self, now: Duration) {
         if self.ping == Ping::None {
             self.ping = Ping::Wanted;
         }
-        self.ask();
+        self.ask(now);
     }
 
     /// Something has been sent whose answer is due at once.
-    pub fn ask(&mut self) {
-        self.end_nap();
+    pub fn ask(&mut self, now: Duration) {
+        self.end_nap(now);
         let next_check = self.silence.length() + self.patience.check_period;
         self.asked_at.get_or_insert(next_check);
     }
@@ -270,7 +212,7 @@ impl Liveness {
     }
 
     /// Whether to write a ping now.
-    pub fn take_ping(&mut self, now: Instant) -> bool {
+    pub fn take_ping(&mut self, now: Duration) -> bool {
         let wanted = self.wants_ping();
         if wanted {
             self.ping = Ping::Sent(now);
@@ -279,7 +221,7 @@ impl Liveness {
     }
 
     /// Returns the round trip.
-    pub fn handle_pong(&mut self, now: Instant) -> Option<Duration> {
+    pub fn handle_pong(&mut self, now: Duration) -> Option<Duration> {
         let Ping::Sent(sent) = self.ping else {
             return None;
         };
@@ -288,7 +230,7 @@ impl Liveness {
         Some(now - sent)
     }
 
-    pub fn open(&mut self, now: Instant) {
+    pub fn open(&mut self, now: Duration) {
         (self.is_greeted, self.measured_at) = (true, Some(now));
     }
 
@@ -296,7 +238,7 @@ impl Liveness {
     /// lasts until the server is heard or asked, and must be ended if `urgency` changes.
     pub fn begin_nap(
         &mut self,
-        now: Instant,
+        now: Duration,
         longest: Duration,
         urgency: Urgency,
         round_trip: RoundTrip,
@@ -326,8 +268,8 @@ impl Liveness {
         self.nap.is_some()
     }
 
-    pub fn end_nap(&mut self) {
-        for _ in 0..self.nap.take().map_or(0, |it| it.skipped(Instant::now())) {
+    pub fn end_nap(&mut self, now: Duration) {
+        for _ in 0..self.nap.take().map_or(0, |it| it.skipped(now)) {
             self.count_period();
         }
     }
@@ -357,7 +299,12 @@ impl Liveness {
 
     /// Call it once a check period, or as a nap says, until it says `Idle`. `owed` is `None` if
     /// nothing is.
-    pub fn check(&mut self, now: Instant, owed: Option<Urgency>, round_trip: RoundTrip) -> Verdict {
+    pub fn check(
+        &mut self,
+        now: Duration,
+        owed: Option<Urgency>,
+        round_trip: RoundTrip,
+    ) -> Verdict {
         if self.bytes_this_check > 0 {
             let faded = self.most_bytes_in_a_check * 7 / 8;
             self.most_bytes_in_a_check = faded.max(std::mem::take(&mut self.bytes_this_check));
@@ -372,9 +319,9 @@ impl Liveness {
             self.asked_at = Some(Duration::ZERO);
         } else if silence >= self.quiet() || self.measured_at.is_some_and(is_stale) {
             match self.measured_at {
-                Some(_) => self.want_ping(),
+                Some(_) => self.want_ping(now),
                 // A call by datagram sends its own probes.
-                None => self.ask(),
+                None => self.ask(now),
             }
         }
         let (answer_time, dead_after) = self.limits(urgency, round_trip);
@@ -409,58 +356,57 @@ impl Liveness {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::{advance, sleep_until};
+    use tally_timing::{STALL, ZONE_ROUND_TRIP};
 
     use super::*;
 
     const ROUND_TRIP: RoundTrip = RoundTrip::guess(Duration::from_millis(70));
+    const START: Duration = Duration::ZERO;
 
     fn phone(has_session: bool) -> Liveness {
         let mut liveness = Liveness::new(Patience::PHONE);
         liveness.is_greeted = true;
         if has_session {
-            liveness.open(Instant::now());
+            liveness.open(START);
         }
         liveness
     }
 
-    /// When it pings a server that is last heard after `heard`, when that is late, and how many
-    /// checks it took.
-    async fn watch_silence(
+    /// When it pings a server that is last `heard` then, when that is late, and how many checks it
+    /// took.
+    fn watch_silence(
         mut liveness: Liveness,
         urgency: Urgency,
         heard: Duration,
         longest_nap: Duration,
     ) -> ((Vec<Duration>, Duration), u32) {
-        let (start, mut pings, mut checks) = (Instant::now(), Vec::new(), 0);
+        let (mut now, mut pings, mut checks) = (START, Vec::new(), 0);
         loop {
-            let now = Instant::now();
             let nap = liveness.begin_nap(now, longest_nap, urgency, ROUND_TRIP);
             let mut next = nap.map_or(now + Patience::PHONE.check_period, |it| it.end());
-            if (now..next).contains(&(start + heard)) {
-                sleep_until(start + heard).await;
-                liveness.handle_pong(start + heard);
-                liveness.stir();
-                next = nap.map_or(next, |it| it.end_early(start + heard));
+            if (now..next).contains(&heard) {
+                liveness.handle_pong(heard);
+                liveness.stir(heard);
+                next = nap.map_or(next, |it| it.end_early(heard));
             }
-            sleep_until(next).await;
-            liveness.end_nap();
+            now = next;
+            liveness.end_nap(now);
             checks += 1;
-            if liveness.check(next, Some(urgency), ROUND_TRIP) == Verdict::Late {
-                return ((pings, next - start), checks);
+            if liveness.check(now, Some(urgency), ROUND_TRIP) == Verdict::Late {
+                return ((pings, now), checks);
             }
-            pings.extend(liveness.take_ping(next).then(|| next - start));
+            pings.extend(liveness.take_ping(now).then_some(now));
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn naps_save_most_checks_and_move_no_ping_or_verdict() {
+    #[test]
+    fn naps_save_most_checks_and_move_no_ping_or_verdict() {
         use Urgency::*;
         for urgency in [Payer, Usual, Listener, Background] {
             for has_session in [false, true] {
                 for heard in (1..400).step_by(7).map(Duration::from_millis) {
                     let watch = |nap| watch_silence(phone(has_session), urgency, heard, nap);
-                    let (awake, napping) = (watch(Duration::ZERO).await, watch(STALL).await);
+                    let (awake, napping) = (watch(Duration::ZERO), watch(STALL));
                     assert_eq!(awake.0, napping.0, "{urgency:?}, heard after {heard:?}");
                     assert!(2 * napping.1 <= awake.1, "{napping:?} and {awake:?}");
                 }
@@ -468,25 +414,24 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_phone_that_oversleeps_does_not_blame_the_server() {
+    #[test]
+    fn a_phone_that_oversleeps_does_not_blame_the_server() {
         let mut liveness = phone(true);
-        liveness.want_ping();
-        let nap = liveness.begin_nap(Instant::now(), STALL, Urgency::Payer, ROUND_TRIP);
+        liveness.want_ping(START);
+        let nap = liveness.begin_nap(START, STALL, Urgency::Payer, ROUND_TRIP);
         assert!(nap.is_some());
-        advance(STALL).await;
-        liveness.end_nap();
-        let verdict = liveness.check(Instant::now(), Some(Urgency::Payer), ROUND_TRIP);
+        liveness.end_nap(STALL);
+        let verdict = liveness.check(STALL, Some(Urgency::Payer), ROUND_TRIP);
         assert_eq!(verdict, Verdict::Waiting);
     }
 
     #[test]
     fn a_server_that_stutters_is_late_once_and_one_that_stops_within_a_second() {
-        let (now, mut liveness) = (Instant::now(), Liveness::new(Patience::BACK_END));
+        let (now, mut liveness) = (START, Liveness::new(Patience::BACK_END));
         let round_trip = RoundTrip::guess(ZONE_ROUND_TRIP);
         liveness.open(now);
         let mut is_late_after = |ms| {
-            liveness.stir();
+            liveness.stir(now);
             let checks =
                 (0..=ms / 25).map(|_| liveness.check(now, Some(Urgency::Usual), round_trip));
             checks.last() == Some(Verdict::Late)

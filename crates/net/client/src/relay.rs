@@ -3,7 +3,7 @@
 
 use tally_api::{Call, CallBody, Cause, Refusal, ReplyBody, adopt_charter};
 
-use super::Link;
+use crate::Link;
 
 impl Link {
     /// As [`send`](Self::send), but a reply that names an unknown charter waits until this server
@@ -11,11 +11,10 @@ impl Link {
     pub fn relay(&self, body: CallBody, done: impl FnOnce(ReplyBody) + Send + 'static) {
         let link = self.clone();
         self.send(body, move |reply| {
-            let shared = link.shared().clone();
-            if matches!(reply, ReplyBody::Refusal(_)) || !shared.dialer.trust.is_behind() {
+            if matches!(reply, ReplyBody::Refusal(_)) || !link.dialer().trust.is_behind() {
                 return done(reply);
             }
-            shared.runtime.spawn(async move {
+            link.driver().runtime.clone().spawn(async move {
                 let why = "the replica has not told the charter under which it answered";
                 done(match link.fetch_charter().await {
                     true => reply,
@@ -27,7 +26,7 @@ impl Link {
 
     /// False if the server gave no answer.
     async fn fetch_charter(&self) -> bool {
-        let trust = &self.shared().dialer.trust;
+        let trust = &self.dialer().trust;
         let told = self.call_raw(Call::Genesis.at_least(0).into()).await;
         if let (ReplyBody::Genesis(told), Some(keyring)) = (&told, trust.keyring()) {
             _ = adopt_charter(keyring, &told.charter);

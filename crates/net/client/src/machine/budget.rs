@@ -1,4 +1,4 @@
-//! A client's one budget for all its copies and retries. It does no I/O.
+//! A client's one budget for all its copies and retries.
 //!
 //! As in gRPC's proposal A6, each new call earns a tenth of a further try. A further try puts the
 //! client in debt, and the debt has a limit. So when every server is in trouble, a client sends about

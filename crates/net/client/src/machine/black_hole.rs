@@ -1,10 +1,9 @@
 //! Tells a path that drops large packets from an outage. On such a path, one session after another
-//! shakes hands, and falls silent at its first long message. It does no I/O.
+//! shakes hands, and falls silent at its first long message.
 
 use std::time::Duration;
 
 use tally_timing::SLOWEST_ROUND_TRIP;
-use tokio::time::Instant;
 
 /// A session that is sending a long call is late only after about this much silence.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(5);
@@ -15,14 +14,14 @@ const LONGEST_GAP: Duration = TIME_TO_NOTICE.saturating_add(SLOWEST_ROUND_TRIP);
 pub(crate) struct BlackHole(Option<Streak>);
 
 struct Streak {
-    first: Instant,
-    last: Instant,
+    first: Duration,
+    last: Duration,
     /// A session that opened after the first silence has fallen silent too.
     has_recurred: bool,
 }
 
 impl BlackHole {
-    pub fn handle_late_session(&mut self, now: Instant, opened_at: Instant) {
+    pub fn handle_late_session(&mut self, now: Duration, opened_at: Duration) {
         self.0.take_if(|it| now > it.last + LONGEST_GAP);
         let streak = self.0.get_or_insert(Streak {
             first: now,
@@ -34,7 +33,7 @@ impl BlackHole {
     }
 
     /// For how long the path has been one, if it is.
-    pub fn age(&self, now: Instant) -> Option<Duration> {
+    pub fn age(&self, now: Duration) -> Option<Duration> {
         let streak = self.0.as_ref()?;
         (streak.has_recurred && now <= streak.last + LONGEST_GAP)
             .then(|| now - streak.first + TIME_TO_NOTICE)
@@ -43,8 +42,7 @@ impl BlackHole {
 
 #[test]
 fn only_sessions_that_open_and_fall_silent_in_turn_show_a_black_hole() {
-    let start = Instant::now();
-    let at = |seconds| start + Duration::from_secs(seconds);
+    let at = Duration::from_secs;
     let age_at = |now, late_and_opened: &[(u64, u64)]| {
         let mut hole = BlackHole::default();
         (late_and_opened.iter()).for_each(|it| hole.handle_late_session(at(it.0), at(it.1)));

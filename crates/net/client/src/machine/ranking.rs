@@ -1,4 +1,4 @@
-//! Which servers a client trusts, judged by the payments that they finish. It does no I/O.
+//! Which servers a client trusts, judged by the payments that they finish.
 //!
 //! Each wallet has its own random order of servers, so a lost server's wallets spread over all the
 //! others. A server that fails calls which another then answers, or is clearly slower than the
@@ -174,7 +174,7 @@ impl Ranking {
         let place = |server| mix(mix(wallet) ^ server as u64);
         let is_out = |server: usize| mix(place(server)) > self.servers[server].share(now);
         let mut order: Vec<_> = (0..self.servers.len()).collect();
-        order.sort_by_key(|&server| (is_out(server), place(server)));
+        order.sort_by_cached_key(|&server| (is_out(server), place(server)));
         if let Some(zones) = zones {
             let mut taken = vec![0; zones.len()];
             (order.iter().filter(|&&it| is_out(it))).for_each(|&it| taken[zones[it]] = zones.len());
@@ -183,7 +183,7 @@ impl Ranking {
                 taken[zones[server]] += 1;
                 turns[server] = taken[zones[server]];
             }
-            order.sort_by_key(|&server| (is_out(server), turns[server]));
+            order.sort_by_cached_key(|&server| (is_out(server), turns[server]));
         }
         order
     }
