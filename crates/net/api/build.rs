@@ -17,6 +17,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             "tally/v1/replica.proto",
             "tally/v1/restore.proto",
             "tally/v1/standby.proto",
+            "tally/v1/watch.proto",
         ])?)?;
     Ok(())
 }

@@ -19,6 +19,7 @@ mod intent;
 mod keyring;
 mod keys;
 pub mod list_tree;
+mod multiproof;
 mod outcome;
 mod recent_chain;
 mod register;
@@ -61,6 +62,7 @@ pub use intent::{
 pub use keyring::Keyring;
 pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
 pub use list_tree::ListTree;
+pub use multiproof::PartialTree;
 pub use outcome::{CheckedReceipt, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
 pub use recent_chain::RecentChain;
 pub use register::{AmendmentError, Register, Requirements};
