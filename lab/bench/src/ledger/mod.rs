@@ -130,7 +130,7 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
     let scratch = setup::scratch_folder(args.data.as_ref().unwrap_or(&args.out))?;
     let shape = Shape {
         replicas: args.replicas,
-        gateways: args.settings.gateways,
+        gateways: args.settings.gateways(1, None),
         provers: 1,
         ..Shape::default()
     };

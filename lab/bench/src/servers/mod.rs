@@ -65,8 +65,9 @@ impl Servers {
         let zones = workload.zones;
         let shape = Shape {
             replicas: workload.replicas.0,
-            gateways: settings.gateways * zones.count(),
-            dispatchers: Shape::default().dispatchers.max(zones.count()),
+            gateways: settings.gateways(zones.count(), workload.gateways),
+            dispatchers: (workload.dispatchers.map(|it| it.0))
+                .unwrap_or(Shape::default().dispatchers.max(zones.count())),
             provers: zones.count(),
             mirrors: workload.mirrors.into(),
             scaler: provers.min < provers.max || loses_provers,

@@ -7,7 +7,7 @@ use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_node::{Peer, Role};
 use tally_protocol::Parameters;
 
-use crate::cores::Cores;
+use crate::{cores::Cores, workload::Count};
 
 type ByRole = BTreeMap<Role, toml::Table>;
 
@@ -23,9 +23,9 @@ pub struct Settings {
     /// Keep all of a role's processes on these cores, to narrow that stage: --pin gateway=0-1
     #[arg(long, value_name = "ROLE=CORES", value_parser = pin)]
     pin: Vec<(Role, Cores)>,
-    /// How many gateways to run in each zone.
-    #[arg(long, default_value_t = Shape::default().gateways, value_parser = clap::value_parser!(u32).range(1..=64))]
-    pub gateways: u32,
+    /// How many gateways to run in each zone [default: as the workload says, or 2]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=64))]
+    gateways: Option<u32>,
 }
 
 fn pin(text: &str) -> Result<(Role, Cores)> {
@@ -39,6 +39,12 @@ fn by_role(text: &str) -> Result<ByRole> {
 }
 
 impl Settings {
+    /// In all. The option outranks the number that a workload has `listed`.
+    pub fn gateways(&self, zones: u32, listed: Option<Count>) -> u32 {
+        let asked = self.gateways.map(|each| each * zones);
+        (asked.or(listed.map(|it| it.0))).unwrap_or(Shape::default().gateways * zones)
+    }
+
     /// Returns once they are ready.
     pub async fn start(&self, cluster: &LocalCluster, nodes: &[Peer]) -> Result<()> {
         for &node in nodes {

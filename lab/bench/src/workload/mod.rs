@@ -27,6 +27,7 @@ pub const FIRST_PHONE: WalletId = 1000;
 
 /// A run keeps a few hundred bytes in memory for each tap.
 const MAX_TAPS: f64 = 2e8;
+const MAX_OF_A_ROLE: u32 = 192;
 const MAX_RUN_S: f64 = 7.0 * 24.0 * 3600.0;
 /// Shares that are written to add up to 1 may pass it by a rounding error.
 const ROUNDING: f64 = 1e-9;
@@ -78,8 +79,10 @@ pub struct Workload {
     pub join_delay_s: Interval,
     #[default(Count(3))]
     pub replicas: Count,
-    /// In all, dealt out over the zones.
+    /// These three are in all, dealt out over the zones.
     pub mirrors: u8,
+    pub gateways: Option<Count>,
+    pub dispatchers: Option<Count>,
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
     pub cold_share: Share,
@@ -285,6 +288,15 @@ impl Workload {
             matches!(self.replicas.0, 3 | 5),
             "`replicas` must be 3 or 5"
         );
+        for (key, count) in [
+            ("gateways", self.gateways),
+            ("dispatchers", self.dispatchers),
+        ] {
+            ensure!(
+                count.is_none_or(|it| (self.zones.count()..=MAX_OF_A_ROLE).contains(&it.0)),
+                "`{key}` must be at least one for each zone, and at most {MAX_OF_A_ROLE}"
+            );
+        }
         for (number, fault) in (1..).zip(&self.faults) {
             fault
                 .check(self.zones)
@@ -374,6 +386,8 @@ mod tests {
             ("listening = 9001", "of only 9000 phones"),
             ("flood = [1, 2, 0]", "1 to 1000 times"),
             ("replicas = 4", "3 or 5"),
+            ("gateways = 0", "`gateways` must be at least one"),
+            ("dispatchers = 2\nzone_rtt_ms = [1, 1, 1]", "for each zone"),
             ("zone_rtt_ms = [30, 50]", "expected [a to b"),
             (&fault.replace("leader", "zone"), "needs `zone_rtt_ms`"),
             (&format!("{fault}share = 0.5"), "only for `provers`"),
