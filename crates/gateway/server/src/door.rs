@@ -187,7 +187,7 @@ mod tests {
             (datagram::split(Kind::Request, id, 0, &sealed))
                 .for_each(|packet| server.handle_packet(unix_time(), (), &packet));
             server.end_turn(unix_time());
-            let packets = poll_fn(|context| server.poll_packets(context)).await;
+            let packets = poll_fn(|context| server.poll_packets(unix_time(), context)).await;
             let packets = packets.iter().filter_map(|it| Packet::decode(&it.1));
             let reply = packets
                 .filter(|it| it.call == id)

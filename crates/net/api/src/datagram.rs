@@ -12,8 +12,8 @@ use tally_protocol::{
     SealingKey,
     hpke::{self, Context, SealError, SealingSecret},
 };
-use tally_timing::SLOWEST_ROUND_TRIP;
 pub use tally_timing::unix_time;
+use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 
 use crate::{
     CallBody, ReplyBody,
@@ -38,6 +38,11 @@ pub const MAX_LEAD: Duration = Duration::from_millis(2500);
 pub const MAX_OUTCOME_WAIT_MS: u32 = 10_000;
 /// Set in a request's `copy` by a phone that knows [`Kind::Wait`]. Others take that for silence.
 pub const OBEYS_WAIT: u16 = 1 << 15;
+/// Set in a request's `copy` by a phone that expects no loss. A read is then acknowledged only if it is
+/// not answered within [`ACKNOWLEDGEMENT_DELAY`], and a payment's reply is repeated only for a probe.
+pub const FRUGAL: u16 = 1 << 14;
+/// Most reads take a fifth of this.
+pub const ACKNOWLEDGEMENT_DELAY: Duration = HICCUP.checked_div(4).unwrap();
 /// A `Wait` is not authenticated, so it holds a call for no longer than this.
 pub const MAX_WAIT: Duration = Duration::from_secs(1);
 
@@ -45,7 +50,9 @@ const MAX_REPLY_PACKETS: u8 = MAX_REQUEST_PACKETS * AMPLIFICATION as u8;
 const HEAD_BYTES: usize = 13;
 const PART_BYTES: usize = PACKET_BYTES - HEAD_BYTES;
 /// A probe's part, of zeros. It is as long as the condition that the answer carries.
-pub(crate) const PROBE_PART: [u8; 3] = [0; 3];
+const PROBE_PART: [u8; 3] = [0; 3];
+/// The part of a signal that answers a request: the condition, and a time.
+pub(crate) const SIGNAL_BYTES: usize = PROBE_PART.len() + 2;
 /// The most nullifiers or positions that a datagram may ask about.
 const MAX_LISTED: usize = 8;
 
@@ -131,6 +138,11 @@ impl<'a> Packet<'a> {
         packet.encode()
     }
 
+    /// How many packets its phone had sent for the call before the one that this is or answers.
+    pub fn earlier_copies(&self) -> u16 {
+        self.copy & !(OBEYS_WAIT | FRUGAL)
+    }
+
     /// Asks whether `call` is under way. Any answer shows that the gateway is alive.
     pub fn probe(call: u64, copy: u16) -> Vec<u8> {
         Self::signal(Kind::Request, call, copy, 1, &PROBE_PART)
@@ -139,19 +151,26 @@ impl<'a> Packet<'a> {
     /// The `Wait` that answers this request, unless its sender would not know one. It is never
     /// larger than the request.
     pub fn wait(&self, condition: Condition, pause: Duration) -> Option<Vec<u8>> {
-        let pause = (pause.min(MAX_WAIT).as_millis() as u16).to_be_bytes();
-        let part = [&condition.encode()[..], &pause].concat();
+        let part = condition.encode(pause.min(MAX_WAIT));
         let may_wait = self.copy & OBEYS_WAIT != 0 && self.part.len() >= part.len();
         may_wait.then(|| Self::signal(Kind::Wait, self.call, self.copy, 1, &part))
     }
 
     /// What a `Wait` asks for.
     pub fn pause(&self) -> Option<Duration> {
-        let &[_, _, _, high, low] = self
-            .part
-            .first_chunk()
-            .filter(|_| self.kind == Kind::Wait)?;
-        Some(Duration::from_millis(u16::from_be_bytes([high, low]).into()).min(MAX_WAIT))
+        Some(self.time_of(Kind::Wait)?.min(MAX_WAIT))
+    }
+
+    /// What a `Received` says that nearly all payments take at its gateway. Those of 0.6.0 do not say.
+    pub fn payment_time(&self) -> Option<Duration> {
+        self.time_of(Kind::Received)
+    }
+
+    fn time_of(&self, kind: Kind) -> Option<Duration> {
+        let &[_, _, _, high, low] = self.part.first_chunk().filter(|_| self.kind == kind)?;
+        Some(Duration::from_millis(
+            u16::from_be_bytes([high, low]).into(),
+        ))
     }
 
     /// What a `Received`, a `UseSession` or a `Wait` says of its gateway.
@@ -176,10 +195,21 @@ pub struct Condition {
 }
 
 impl Condition {
-    pub(crate) fn encode(self) -> [u8; PROBE_PART.len()] {
-        let delay = u16::try_from(self.shared_delay.as_millis()).unwrap_or(u16::MAX);
-        let [high, low] = delay.to_be_bytes();
-        [self.is_turning_away.into(), high, low]
+    /// The `time` that follows is a pause, or what a payment takes.
+    pub(crate) fn encode(self, time: Duration) -> [u8; SIGNAL_BYTES] {
+        let ms = |it: Duration| {
+            u16::try_from(it.as_millis())
+                .unwrap_or(u16::MAX)
+                .to_be_bytes()
+        };
+        let (delay, time) = (ms(self.shared_delay), ms(time));
+        [
+            self.is_turning_away.into(),
+            delay[0],
+            delay[1],
+            time[0],
+            time[1],
+        ]
     }
 }
 

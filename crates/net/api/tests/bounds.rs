@@ -267,9 +267,23 @@ impl Datagrams {
     }
 
     fn take(&mut self) -> Vec<Vec<u8>> {
+        self.take_at(datagram::unix_time())
+    }
+
+    fn send_frugally(&mut self, now: Duration, call: CallBody) -> usize {
+        let sealed = datagram::seal_request(&self.key, call.into(), 1).unwrap().0;
+        let packet = datagram::split(Kind::Request, 1, datagram::FRUGAL, &sealed)
+            .next()
+            .unwrap();
+        self.server.handle_packet(now, 0, &packet);
+        self.server.end_turn(now);
+        packet.len()
+    }
+
+    fn take_at(&mut self, now: Duration) -> Vec<Vec<u8>> {
         match self
             .server
-            .poll_packets(&mut Context::from_waker(Waker::noop()))
+            .poll_packets(now, &mut Context::from_waker(Waker::noop()))
         {
             Poll::Ready(packets) => packets.into_iter().map(|it| it.1).collect(),
             Poll::Pending => Vec::new(),
@@ -565,4 +579,45 @@ async fn streams_that_bring_nothing_are_bounded_and_one_address_gets_half_of_a_p
         held.push(calls.iter().filter(|it| !it.is_finished()).count());
     }
     assert_eq!(held, [65_536, 65_536, 8, 100]);
+}
+
+#[test]
+fn a_frugal_read_is_acknowledged_only_if_its_reply_is_late() {
+    for is_late in [false, true] {
+        let (mut it, now) = (Datagrams::new(), datagram::unix_time());
+        let due = now + datagram::ACKNOWLEDGEMENT_DELAY;
+        it.send_frugally(now, tip());
+        assert!(it.take_at(now).is_empty());
+        assert_eq!(it.server.poll_timeout(), Some(due));
+        if is_late {
+            assert_eq!(kinds(&it.take_at(due)), [Kind::Received]);
+        }
+        it.holder.answer_all(10);
+        assert_eq!(kinds(&it.take_at(due)), [Kind::Reply]);
+        assert_eq!(it.server.poll_timeout(), None);
+    }
+}
+
+#[test]
+fn a_frugal_payments_second_copy_goes_once_to_its_own_address_within_the_same_bound() {
+    for reply_bytes in (0..3400).step_by(37) {
+        let (mut it, now) = (Datagrams::new(), datagram::unix_time());
+        let sent = it.send_frugally(now, CallBody::Prove(Default::default()));
+        it.holder.answer_all(reply_bytes);
+        let mut answers = it.take_at(now);
+        let reply = answers[1..].to_vec();
+        let probes = [1, 0, 0].map(|address| {
+            it.server.handle_packet(now, address, &Packet::probe(1, 1));
+            it.take_at(now)
+        });
+        assert_eq!(
+            [&probes[0], &probes[2]].map(|it| kinds(it)),
+            [[Kind::UseSession]; 2]
+        );
+        if reply_bytes < 1500 || kinds(&probes[1]) != [Kind::UseSession] {
+            assert_eq!(probes[1], reply);
+            answers.extend(reply);
+        }
+        assert!(answers.iter().map(|it| it.len() + 48).sum::<usize>() <= AMPLIFICATION * sent);
+    }
 }

@@ -62,7 +62,7 @@ impl Client {
         let owner = Owner::start(
             gateways.list.clone(),
             Some(sockets.clone()),
-            Patience::PHONE,
+            gateways.patience_of_phones,
             kind,
         );
         Self::build(owner, Some((gateways, Some(sockets))))

@@ -9,7 +9,7 @@ use tally_config::ClientFile;
 use tally_protocol::{ListedGateway, SealingKey};
 
 use crate::{
-    Dialer, GATEWAY_NAME, Traffic, Trust, dial::public_tls, sockets::PacketSizes,
+    Dialer, GATEWAY_NAME, Patience, Traffic, Trust, dial::public_tls, sockets::PacketSizes,
     traffic::TrafficCounter,
 };
 
@@ -20,6 +20,7 @@ pub struct Gateways {
     pub(crate) trust: Trust,
     tls: Arc<ClientConfig>,
     traffic: Arc<TrafficCounter>,
+    pub(crate) patience_of_phones: Patience,
     /// The charter that `list` follows.
     pub(crate) serial: u32,
 }
@@ -46,6 +47,7 @@ impl Gateways {
             tls: public_tls(&trust, SESSION_PROTOCOL)?,
             trust,
             traffic: Arc::default(),
+            patience_of_phones: Patience::PHONE,
             serial: 0,
         };
         let gateway = |(index, address): (usize, &String)| {
@@ -54,6 +56,15 @@ impl Gateways {
         let list = addresses.iter().enumerate().map(gateway);
         gateways.list = list.collect::<Result<_>>()?;
         Ok(gateways)
+    }
+
+    /// For a benchmark, whose phones may stand for those of another release.
+    #[must_use]
+    pub fn with_patience_of_phones(self, patience_of_phones: Patience) -> Self {
+        Self {
+            patience_of_phones,
+            ..self
+        }
     }
 
     /// What all their clients have sent since this was last asked.

@@ -17,8 +17,8 @@ use crate::{
     names,
 };
 
-/// Below this, a change of round trip is not worth a write.
-const NOTICEABLE: Duration = Duration::from_millis(20);
+/// Below this, a change of round trip is not worth a write. It is a third of a steady phone's margin.
+const NOTICEABLE: Duration = Duration::from_millis(10);
 /// A phone asks for the directory again after this long.
 const DIRECTORY_LIFE: Duration = Duration::from_secs(24 * 3600);
 const MAX_ZONE_BYTES: usize = 32;
@@ -36,6 +36,8 @@ pub struct Learned {
     udp_is_sure: bool,
     /// A gateway's reply was lost though its small packets arrived, and no large one has come since.
     loses_replies: bool,
+    /// An answer has come late, so this many more of its payments send a scout.
+    wary_payments: u8,
     /// How far the gateways' clocks are ahead of the phone's.
     clock_offset_ms: i64,
     /// By address: the keys that gateways gave over TLS, where they differ from those listed.
@@ -65,6 +67,7 @@ impl Learned {
         Self {
             seed: Some(seed),
             round_trip_ms: Some(round_trip_ms),
+            wary_payments: 0,
             clock_offset_ms,
             ..self.clone()
         }
@@ -110,6 +113,7 @@ impl Storage {
             udp_blocked: learned.udp_blocked,
             udp_is_sure: learned.udp_is_sure,
             loses_replies: learned.loses_replies,
+            wary_payments: learned.wary_payments,
             zones: self.zones(),
             has_directory: !self.wants_directory(),
             rests: self
@@ -202,9 +206,10 @@ impl Storage {
         self.set(|it| &mut it.udp_blocked, known.udp_blocked);
         self.set(|it| &mut it.udp_is_sure, known.udp_is_sure);
         self.set(|it| &mut it.loses_replies, known.loses_replies);
+        self.set(|it| &mut it.wary_payments, known.wary_payments);
         let stored = (self.learned.round_trip_ms).map(|ms| Duration::from_millis(ms.into()));
         if let Some(now) = known.round_trip
-            && stored.is_none_or(|it| it.abs_diff(now) > NOTICEABLE.max(it / 4))
+            && stored.is_none_or(|it| it.abs_diff(now) > NOTICEABLE.max(it / 32))
         {
             self.set(|it| &mut it.round_trip_ms, now.as_millis().try_into().ok());
         }

@@ -14,7 +14,7 @@ use tally_api::{
     datagram::{MAX_PACKET_BYTES, unix_time},
     serve::{DatagramServer, Handler},
 };
-use tokio::{io::Interest, net::UdpSocket, sync::mpsc, task::yield_now};
+use tokio::{io::Interest, net::UdpSocket, sync::mpsc, task::yield_now, time::sleep};
 
 use crate::{doors::Sharing, listener::socket_for, metrics, threads::Watcher};
 
@@ -80,9 +80,12 @@ impl DatagramSocket {
                 let moved = self.socket.into_std().and_then(UdpSocket::from_std);
                 self.socket = moved.expect("one runtime can watch what another did");
             }
+            let pause = server
+                .poll_timeout()
+                .map(|due| due.saturating_sub(unix_time()));
             let mut count = tokio::select! {
                 biased;
-                packets = poll_fn(|context| server.poll_packets(context)) => {
+                packets = poll_fn(|context| server.poll_packets(unix_time(), context)) => {
                     for (path, packet) in packets {
                         if let Some(path) = path {
                             sent.inc();
@@ -97,6 +100,7 @@ impl DatagramSocket {
                 }
                 count = self.receive(&mut space, &mut about) => count,
                 () = ready(()), if has_unopened => 0,
+                () = async { sleep(pause.unwrap_or_default()).await }, if pause.is_some() => continue,
             };
             for batch in 1.. {
                 let now = unix_time();

@@ -19,13 +19,14 @@ use tokio::sync::mpsc;
 
 use super::{
     CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, directory,
+    receipts::{PaymentTime, SecondCopies},
     replays::{Freshness, SharedReplays},
 };
 use crate::{
     Call, ReplyBody, Request,
     datagram::{
-        self, AMPLIFICATION, Kind, MAX_REQUEST_PACKETS, MAX_WAIT, Opened, PACKET_BYTES, PROBE_PART,
-        Packet, Parts, ReplyKey,
+        self, ACKNOWLEDGEMENT_DELAY, AMPLIFICATION, FRUGAL, Kind, MAX_REQUEST_PACKETS, MAX_WAIT,
+        Opened, PACKET_BYTES, Packet, Parts, ReplyKey, SIGNAL_BYTES,
     },
     frames::decode_call,
     pb,
@@ -42,8 +43,8 @@ const CALLER_WAITS: Duration = SLOWEST_ROUND_TRIP.saturating_mul(5);
 const PACKET_OVERHEAD_BYTES: usize = 48;
 /// More notes than any reply can hold. It keeps the read of a full mailbox cheap.
 const MOST_NOTES: u32 = 64;
-/// A phone takes a while to tell a lost receipt from a slow proof, so a payment's reply is sent this
-/// many times, as far as that fits.
+/// A phone takes a while to tell a lost receipt from a slow proof, so a payment's reply has this many
+/// copies, as far as that fits. A frugal phone gets the second only by asking.
 const PAYMENT_REPLY_COPIES: usize = 2;
 /// So many take about half a millisecond, and then replies and probes have their turn.
 const OPENED_IN_A_TURN: usize = 64;
@@ -71,6 +72,10 @@ pub struct DatagramServer<H, A> {
     unacknowledged: usize,
     /// `None` for a payment that gets no reply.
     under_way: HashMap<CallerId, Option<Exchange<A>>>,
+    /// The frugal phones' reads, oldest first, each with the time at which it is acknowledged.
+    quiet_reads: VecDeque<(Duration, CallerId)>,
+    second_copies: SecondCopies<(A, u64)>,
+    payment_time: PaymentTime,
     /// The requests that are unopened or under way.
     known: HashSet<(A, u64)>,
     calls: Vec<Incoming>,
@@ -103,6 +108,8 @@ impl<A> Sealed<A> {
 struct Exchange<A> {
     from: A,
     call: u64,
+    copy: u16,
+    came: Duration,
     id: u64,
     key: ReplyKey,
     wants_directory: bool,
@@ -144,6 +151,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             unopened: VecDeque::new(),
             unacknowledged: 0,
             under_way: HashMap::new(),
+            quiet_reads: VecDeque::new(),
+            second_copies: SecondCopies::default(),
+            payment_time: PaymentTime::default(),
             known: HashSet::new(),
             calls: Vec::new(),
             reply_sender,
@@ -162,6 +172,11 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
                 self.signal(from, &packet, Kind::Received);
             }
             return;
+        }
+        if let Some(packets) = self.second_copies.take(&(from, packet.call)) {
+            return self
+                .outgoing
+                .extend(packets.into_iter().map(|it| (from, it)));
         }
         let Some(bytes) = self.join(from, &packet) else {
             return;
@@ -197,11 +212,17 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         let taken = Vec::from_iter(self.unopened.drain(..count));
         let opened = datagram::open_requests(&self.secret, taken.iter().map(|it| &it.bytes[..]));
         for (place, (request, opened)) in taken.iter().zip(opened).enumerate() {
-            if opened.and_then(|it| self.begin(now, request, it)).is_none() {
-                self.known.remove(&(request.from, request.call));
-                self.signal(request.from, &request.as_packet(), Kind::UseSession);
-            } else if place >= first_new {
-                self.signal(request.from, &request.as_packet(), Kind::Received);
+            match opened.and_then(|it| self.begin(now, request, it)) {
+                None => {
+                    self.known.remove(&(request.from, request.call));
+                    self.signal(request.from, &request.as_packet(), Kind::UseSession);
+                }
+                Some(_) if place < first_new => {}
+                Some((caller, false)) if request.copy & FRUGAL != 0 => {
+                    self.quiet_reads
+                        .push_back((now + ACKNOWLEDGEMENT_DELAY, caller));
+                }
+                Some(_) => self.signal(request.from, &request.as_packet(), Kind::Received),
             }
         }
         // One that must wait is acknowledged unopened, or its phone would repeat it and open a session.
@@ -216,10 +237,36 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         !self.unopened.is_empty()
     }
 
+    /// When [`Self::poll_packets`] has something to send, if no reply comes first.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.quiet_reads.front().map(|it| it.0)
+    }
+
     /// The next packets to send.
-    pub fn poll_packets(&mut self, context: &mut Context<'_>) -> Poll<Vec<(A, Vec<u8>)>> {
+    pub fn poll_packets(
+        &mut self,
+        now: Duration,
+        context: &mut Context<'_>,
+    ) -> Poll<Vec<(A, Vec<u8>)>> {
         while let Poll::Ready(Some((caller, reply))) = self.replies.poll_recv(context) {
-            self.finish(caller, reply);
+            self.finish(now, caller, reply);
+        }
+        self.second_copies.expire(now);
+        while let Some(&(due, caller)) = self.quiet_reads.front() {
+            match self.under_way.get(&caller) {
+                // A clock that is set back must not hold it up.
+                Some(_) if now.abs_diff(due) <= ACKNOWLEDGEMENT_DELAY && now < due => break,
+                Some(Some(read)) => {
+                    let part = self
+                        .handler
+                        .condition()
+                        .encode(self.payment_time.nearly_all());
+                    let received = Packet::signal(Kind::Received, read.call, read.copy, 1, &part);
+                    self.outgoing.push((read.from, received));
+                }
+                _ => {}
+            }
+            self.quiet_reads.pop_front();
         }
         if self.outgoing.is_empty() {
             return Poll::Pending;
@@ -251,7 +298,10 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
 
     /// It is never larger than the packet that it answers.
     fn signal(&mut self, to: A, packet: &Packet, kind: Kind) {
-        let condition = self.handler.condition().encode();
+        let condition = self
+            .handler
+            .condition()
+            .encode(self.payment_time.nearly_all());
         let part = &condition[..condition.len().min(packet.part.len())];
         (self.outgoing).push((to, Packet::signal(kind, packet.call, packet.copy, 1, part)));
     }
@@ -263,8 +313,13 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             .is_some()
     }
 
-    /// `None` if no reply will be sent.
-    fn begin(&mut self, now: Duration, sealed: &Sealed<A>, opened: Opened) -> Option<()> {
+    /// Returns its caller and whether it is a payment, or `None` if no reply will be sent.
+    fn begin(
+        &mut self,
+        now: Duration,
+        sealed: &Sealed<A>,
+        opened: Opened,
+    ) -> Option<(CallerId, bool)> {
         let (
             from,
             Opened {
@@ -287,6 +342,8 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             Freshness::New => Some(Exchange {
                 from,
                 call: sealed.call,
+                copy: sealed.copy,
+                came: sealed.came,
                 id,
                 key,
                 wants_directory,
@@ -305,7 +362,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             replies: self.reply_sender.clone(),
         });
         let responder = Responder::new(route, Slot::new(0, 0));
-        let answer = exchange.as_ref().map(drop);
+        let answer = exchange.as_ref().map(|_| (responder.caller(), is_payment));
         self.under_way.insert(responder.caller(), exchange);
         match request {
             Ok(mut request) => {
@@ -322,12 +379,15 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         answer
     }
 
-    fn finish(&mut self, caller: CallerId, reply: ReplyBody) {
+    fn finish(&mut self, now: Duration, caller: CallerId, reply: ReplyBody) {
         let Some(Some(exchange)) = self.under_way.remove(&caller) else {
             return;
         };
         let (from, call) = (exchange.from, exchange.call);
         self.known.remove(&(from, call));
+        if exchange.is_payment {
+            self.payment_time.observe(now.saturating_sub(exchange.came));
+        }
         let (id, body) = (exchange.id, Some(reply));
         let reply = pb::Reply {
             id,
@@ -335,8 +395,8 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             charter: self.handler.charter(),
         };
         let sealed = exchange.key.seal(&reply, None);
-        // `Received` has been sent already.
-        let signal_cost = cost(&PROBE_PART);
+        // `Received` may have been sent already.
+        let signal_cost = cost(&[0; SIGNAL_BYTES]);
         let mut allowance = (AMPLIFICATION * exchange.request_bytes).saturating_sub(signal_cost);
         if cost(&sealed) > allowance {
             let packets = (cost(&sealed) + signal_cost).div_ceil(AMPLIFICATION * PACKET_BYTES);
@@ -362,9 +422,14 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             true => PAYMENT_REPLY_COPIES,
             false => 1,
         };
-        for (copy, sealed) in fitting.take(most) {
+        for (earlier, (copy, sealed)) in fitting.take(most).enumerate() {
             let packets = datagram::split(Kind::Reply, call, copy, sealed);
-            self.outgoing.extend(packets.map(|packet| (from, packet)));
+            match earlier > 0 && exchange.copy & FRUGAL != 0 {
+                true => self
+                    .second_copies
+                    .keep(now, (from, call), packets.collect()),
+                false => self.outgoing.extend(packets.map(|packet| (from, packet))),
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ mod connection;
 mod datagrams;
 mod grpc;
 mod outbox;
+mod receipts;
 mod replays;
 mod session;
 

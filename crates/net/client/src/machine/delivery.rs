@@ -29,6 +29,9 @@ pub(super) struct Delivery {
     id: u64,
     pub body: CallBody,
     wait: Wait,
+    /// The phone's answers come in their time. So it sends no scout, and puts the first
+    /// silence down to the gateway.
+    is_steady: bool,
     order: Vec<usize>,
     /// The servers that it has not been sent to in this round, best first.
     untried: Vec<usize>,
@@ -108,6 +111,10 @@ impl Delivery {
         Self {
             id,
             wait: Wait::of(&body),
+            is_steady: servers.common.patience.is_frugal
+                && servers
+                    .phone()
+                    .is_some_and(|it| it.is_steady(servers.now())),
             body,
             untried: order.clone(),
             order,
@@ -127,9 +134,11 @@ impl Delivery {
         servers.common.budget.handle_new_call(now);
         if is_payment {
             servers.ranking.handle_payment(now);
+            let wary = &mut servers.memories[0].known.wary_payments;
+            *wary = wary.saturating_sub(1);
         }
         let reply = self.go_on(servers, Charge::Free);
-        if is_payment && servers.wants_scouts(self.order[0]) {
+        if is_payment && !self.is_steady && servers.wants_scouts(self.order[0]) {
             self.scout(servers, Charge::Free);
         }
         reply
@@ -426,7 +435,12 @@ impl Delivery {
             at -= 1;
             self.untried.remove(at);
             let (id, body) = (self.id, self.body.clone());
-            let caller = Caller::Delivery { id, is_racing };
+            let is_steady = self.is_steady && self.copies.len() < 2;
+            let caller = Caller::Delivery {
+                id,
+                is_racing,
+                is_steady,
+            };
             match servers.change(server, |link, scope| link.submit(scope, body, caller)) {
                 Ok(id) => {
                     self.copies.push(Copy {

@@ -16,6 +16,16 @@ const BLOCKED_AFTER: Duration = STALL.checked_div(2).unwrap();
 /// are rare, and a full link often keeps a phone waiting for half of this.
 const NARROW_AFTER: Duration = STALL.saturating_mul(4);
 
+/// A steady phone that takes its own link's delay for a dead gateway costs the pool a second proof. So
+/// it can do that only once in so many payments. See `journal/frugal-phones.md`.
+const WARY_PAYMENTS: u8 = 100;
+/// A steady phone's answers come within this of its round trip, or within an eighth if that is more.
+const STEADY_MARGIN: Duration = Duration::from_millis(30);
+
+pub(super) fn steady_limit(round_trip: Duration) -> Duration {
+    round_trip + STEADY_MARGIN.max(round_trip / 8)
+}
+
 /// What a phone knows as it starts. Losing it costs a round trip or two.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Known {
@@ -28,6 +38,8 @@ pub struct Known {
     pub udp_is_sure: bool,
     /// A gateway's reply was lost though its small packets arrived, and no large one has come since.
     pub loses_replies: bool,
+    /// An answer has come late, so this many more of its payments send a scout.
+    pub wary_payments: u8,
     /// Each gateway's zone, named by its first gateway. One with no known zone has its own.
     pub zones: Option<Arc<[usize]>>,
     /// A gateway has lately said what it knows of the zones, even if that was nothing.
@@ -85,6 +97,20 @@ impl Memory {
     pub fn trusts_datagrams(&self, now: Duration) -> bool {
         (self.known.udp_is_sure || self.heard_datagram_within(now, LINGER))
             && !self.doubts_datagrams()
+    }
+
+    /// Its answers come in their time or not at all, so a silence is not its own link's delay.
+    pub fn is_steady(&self, now: Duration) -> bool {
+        self.trusts_datagrams(now)
+            && self.known.round_trip.is_some()
+            && self.known.wary_payments == 0
+    }
+
+    /// A request's first answer `took` this long, beyond what its gateway may hold it back.
+    pub fn judge_first_answer(&mut self, took: Duration) {
+        if self.known.round_trip.is_some() && took > steady_limit(self.round_trip.smoothed()) {
+            self.known.wary_payments = WARY_PAYMENTS;
+        }
     }
 
     /// Whether the answer to a probe shows that a session's gateway is alive.

@@ -6,7 +6,10 @@
 //!
 //! Servers work off an outage's backlog unevenly, so no slowness counts against one until that is done.
 
-use std::time::Duration;
+use std::{
+    ops::{Index, IndexMut},
+    time::Duration,
+};
 
 use tally_health::{Health, Margin, Policy, Rest};
 use tally_timing::{
@@ -59,10 +62,40 @@ const BACKLOG_LASTS: Duration = Duration::from_secs(5);
 /// Its times are since the Unix epoch, so that a phone can store its rests.
 pub(crate) struct Ranking {
     policy: Policy,
-    servers: Vec<Record>,
+    servers: Records,
     /// When the first payment since the last receipt was sent, and how many have been.
     unpaid: Option<(Duration, usize)>,
     backlog_until: Duration,
+}
+
+/// A phone meets few of its gateways, so a record is made when it is first written.
+struct Records {
+    met: Vec<Option<Box<Record>>>,
+    blank: Record,
+}
+
+impl Records {
+    fn len(&self) -> usize {
+        self.met.len()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Record> {
+        (0..self.len()).map(|server| &self[server])
+    }
+}
+
+impl Index<usize> for Records {
+    type Output = Record;
+
+    fn index(&self, server: usize) -> &Record {
+        self.met[server].as_deref().unwrap_or(&self.blank)
+    }
+}
+
+impl IndexMut<usize> for Records {
+    fn index_mut(&mut self, server: usize) -> &mut Record {
+        self.met[server].get_or_insert_default()
+    }
 }
 
 #[derive(Default)]
@@ -115,14 +148,18 @@ impl Ranking {
     /// It takes each server's last rest.
     pub fn new(now: Duration, policy: Policy, rests: Vec<Option<Rest<Duration>>>) -> Self {
         let record = |rest: Option<Rest<Duration>>| {
-            let mut record = Record::default();
             // One that ends later was stored under a wrong clock.
-            record.health.rest = rest.filter(|it| it.until <= now + policy.longest_rest);
-            record
+            let rest = rest.filter(|it| it.until <= now + policy.longest_rest)?;
+            let mut record = Box::<Record>::default();
+            record.health.rest = Some(rest);
+            Some(record)
         };
         Self {
             policy,
-            servers: rests.into_iter().map(record).collect(),
+            servers: Records {
+                met: rests.into_iter().map(record).collect(),
+                blank: Record::default(),
+            },
             unpaid: None,
             backlog_until: Duration::ZERO,
         }
@@ -171,21 +208,23 @@ impl Ranking {
     /// The order in which `wallet` tries the servers. Given each one's zone, it avoids those of
     /// failed servers, and goes round the zones.
     pub fn order(&self, now: Duration, wallet: u64, zones: Option<&[usize]>) -> Vec<usize> {
-        let place = |server| mix(mix(wallet) ^ server as u64);
-        let is_out = |server: usize| mix(place(server)) > self.servers[server].share(now);
-        let mut order: Vec<_> = (0..self.servers.len()).collect();
-        order.sort_by_cached_key(|&server| (is_out(server), place(server)));
+        let (wallet, count) = (mix(wallet), self.servers.len());
+        let draw = |server: usize| {
+            let place = mix(wallet ^ server as u64);
+            (mix(place) > self.servers[server].share(now), place, server)
+        };
+        let mut order = Vec::from_iter((0..count).map(draw));
+        order.sort_unstable();
         if let Some(zones) = zones {
-            let mut taken = vec![0; zones.len()];
-            (order.iter().filter(|&&it| is_out(it))).for_each(|&it| taken[zones[it]] = zones.len());
-            let mut turns = vec![0; zones.len()];
-            for &server in &order {
-                taken[zones[server]] += 1;
-                turns[server] = taken[zones[server]];
+            let mut taken = vec![0; count];
+            (order.iter().filter(|it| it.0)).for_each(|it| taken[zones[it.2]] = count as u64);
+            for (_, turn, server) in &mut order {
+                taken[zones[*server]] += 1;
+                *turn = taken[zones[*server]];
             }
-            order.sort_by_cached_key(|&server| (is_out(server), turns[server]));
+            order.sort_by_key(|&(is_out, turn, _)| (is_out, turn));
         }
-        order
+        order.into_iter().map(|it| it.2).collect()
     }
 
     /// A small payment got its receipt from `server`.

@@ -137,7 +137,7 @@ impl Servers {
             let zone = |server| self.zones().map_or(server, |zones| zones[server]);
             let taken: Vec<_> = taken.map(zone).collect();
             let is_resting = |server| self.ranking.is_resting(self.now(), server);
-            order.sort_by_key(|&it| (is_resting(it), taken.contains(&zone(it))));
+            order.sort_by_cached_key(|&it| (is_resting(it), taken.contains(&zone(it))));
         }
     }
 

@@ -6,7 +6,7 @@ use std::{ops::ControlFlow, time::Duration};
 use rand::RngExt;
 use tally_api::{
     CallBody, Cause, Refusal, ReplyBody,
-    datagram::{self, Kind, MAX_WAIT, OBEYS_WAIT, Packet},
+    datagram::{self, ACKNOWLEDGEMENT_DELAY, FRUGAL, Kind, MAX_WAIT, OBEYS_WAIT, Packet},
 };
 use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 
@@ -30,6 +30,9 @@ const LONG_DELAY: Duration = HICCUP.saturating_mul(5);
 /// `Wait` is not authenticated either, and one more than this counts as a refusal for overload.
 const MAX_WAITS: u32 = 3;
 
+/// A receipt may come this much later than its gateway expects, for the way back.
+const RECEIPT_SLACK: Duration = HICCUP.checked_div(4).unwrap();
+
 /// An exchange ends with its reply, or with none if the call is left to the session.
 pub(super) type Step = ControlFlow<Option<ReplyBody>>;
 
@@ -51,6 +54,7 @@ pub(super) struct Call {
     body: CallBody,
     /// A request is padded to fill so many.
     packets: u8,
+    is_frugal: bool,
 }
 
 enum Stage {
@@ -93,13 +97,20 @@ struct Request {
 }
 
 impl Exchange {
-    pub fn start(link: &mut Scope, id: u64, body: CallBody, probes_first: bool) -> Self {
+    pub fn start(
+        link: &mut Scope,
+        id: u64,
+        body: CallBody,
+        probes_first: bool,
+        is_frugal: bool,
+    ) -> Self {
         link.state.set_carrier(id, Carrier::Datagram);
         let call = Call {
             id,
             socket: link.open(Output::Bind),
             body,
             packets: 1,
+            is_frugal,
         };
         Self {
             call,
@@ -178,7 +189,8 @@ impl Exchange {
                 || !state.unwritten.contains_key(&self.call.id))
         {
             let round_trip = state.connected_in.unwrap_or(link.round_trip());
-            request.next_step = Some(request.sent_at[0] + link.lost_after(round_trip, 1));
+            let delay = self.call.answer_delay();
+            request.next_step = Some(request.sent_at[0] + delay + link.lost_after(round_trip, 1));
         }
     }
 
@@ -205,7 +217,7 @@ impl Exchange {
                         self.ask(link)
                     }
                     Kind::Wait if let Some(pause) = packet.pause() => self.pause(link, pause),
-                    Kind::UseSession if packet.copy & !OBEYS_WAIT > 0 => {
+                    Kind::UseSession if packet.earlier_copies() > 0 => {
                         self.lose_reply(link, missed_others)
                     }
                     Kind::Pad | Kind::UseSession => USE_SESSION,
@@ -298,7 +310,8 @@ impl Exchange {
         if self.lost == MAX_LOST_REPLIES {
             return USE_SESSION;
         }
-        self.lost += 1;
+
+        (self.lost, self.call.is_frugal) = (self.lost + 1, false);
         self.lost_alone = if missed_others {
             0
         } else {
@@ -313,6 +326,16 @@ impl Exchange {
 }
 
 impl Call {
+    /// How long its gateway may hold the first answer back.
+    pub fn answer_delay(&self) -> Duration {
+        ACKNOWLEDGEMENT_DELAY * u32::from(self.is_a_quiet_read())
+    }
+
+    /// Its reply stands for its acknowledgement, unless that would be late.
+    fn is_a_quiet_read(&self) -> bool {
+        self.is_frugal && Wait::of(&self.body) == Wait::Read
+    }
+
     /// Datagrams get through, so the call needs no handshake.
     fn spare_the_session(&self, link: &mut Scope) {
         if !link.memory.doubts_datagrams() {
@@ -349,7 +372,7 @@ impl Request {
 
     fn send(&mut self, link: &mut Scope, call: &Call) {
         let (socket, number) = (call.socket, self.number);
-        let copy = self.sent_at.len() as u16 | OBEYS_WAIT;
+        let copy = self.sent_at.len() as u16 | OBEYS_WAIT | (FRUGAL * u16::from(call.is_frugal));
         if self.acknowledged > 0 {
             link.state.liveness.ask(link.now);
             link.output(Output::Probe {
@@ -376,14 +399,27 @@ impl Request {
 
     fn handle_packet(&mut self, link: &mut Scope, call: &Call, packet: &Packet) {
         link.memory.request_arrived(self.name());
-        let sent = self.sent_at.get(usize::from(packet.copy & !OBEYS_WAIT));
-        let (Kind::Received | Kind::UseSession | Kind::Wait, Some(&sent)) = (packet.kind, sent)
-        else {
-            return;
-        };
-        link.note_answer(packet, sent);
+        let sent = self.sent_at.get(usize::from(packet.earlier_copies()));
+        let answers_the_first = packet.kind == Kind::Received && packet.earlier_copies() == 0;
+        if self.acknowledged == 0
+            && (answers_the_first || (call.is_a_quiet_read() && self.sent_at.len() == 1))
+        {
+            let took = link.now - self.sent_at[0];
+            link.memory
+                .judge_first_answer(took.saturating_sub(call.answer_delay()));
+        }
+        match (packet.kind, sent) {
+            (Kind::Reply, _) if call.is_a_quiet_read() => {}
+            // The gateway may have held it back, so it shows no round trip.
+            (Kind::Received, Some(_)) if call.is_a_quiet_read() => {}
+            (Kind::Received | Kind::UseSession | Kind::Wait, Some(&sent)) => {
+                link.memory.observe(link.now - sent)
+            }
+            _ => return,
+        }
+        link.note_answer(packet);
         link.greet();
-        if packet.kind != Kind::Received || self.unanswered == 0 {
+        if !matches!(packet.kind, Kind::Received | Kind::Reply) || self.unanswered == 0 {
             return;
         }
         (self.unanswered, self.is_spent) = (0, false);
@@ -394,14 +430,21 @@ impl Request {
             || self.acknowledged >= QUICK_ACKNOWLEDGEMENTS
             || wait == Wait::Outcome;
         let (patience, round_trip) = (link.common.patience, link.round_trip());
-        self.next_step = Some(if self.is_held {
+        let soon = match wait {
+            Wait::SmallPayment => (link.now + round_trip / 2).max(last_sent + patience.quiet),
+            _ => link.now + round_trip / 4 + HICCUP / 2,
+        };
+        let told = packet.payment_time().filter(|_| wait == Wait::SmallPayment);
+        let receipt_due =
+            told.map(|it| link.now + (it + RECEIPT_SLACK).min(patience.longest_payment));
+        let later = match self.is_held {
+            true => Some(last_sent + patience.quiet_in_a_long_wait),
+            false => receipt_due.filter(|&it| it > soon),
+        };
+        if later.is_some() {
             link.state.set_carrier(call.id, Carrier::HeldDatagram);
-            last_sent + patience.quiet_in_a_long_wait
-        } else if wait == Wait::SmallPayment {
-            (link.now + round_trip / 2).max(last_sent + patience.quiet)
-        } else {
-            link.now + round_trip / 4 + HICCUP / 2
-        });
+        }
+        self.next_step = later.or(Some(soon));
     }
 }
 

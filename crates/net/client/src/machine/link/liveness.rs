@@ -6,7 +6,7 @@ use std::time::Duration;
 use tally_health::{Margin, Silence};
 use tally_timing::{HICCUP, READING_LIFE, RoundTrip, SLOWEST_ROUND_TRIP};
 
-use crate::machine::{Heard, Patience};
+use crate::machine::{Heard, Patience, memory::steady_limit};
 
 /// What a proxy or a radio may pass on in one piece: two TLS records.
 const BURST_BYTES: usize = 32 << 10;
@@ -22,6 +22,7 @@ pub(in crate::machine) const HEDGE: Margin = Margin {
     eighths: 10,
     slack: Duration::from_millis(25),
 };
+
 /// A busy server is not late until it has been silent for clearly longer than it lately was and
 /// came back from. Otherwise an overload would have its calls copied, and grow.
 const STUTTER: Margin = Margin {
@@ -101,6 +102,10 @@ pub(in crate::machine) struct Liveness {
     pub is_greeted: bool,
     /// All its calls are datagrams in a long wait.
     pub probes_rarely: bool,
+    /// It carries a steady phone's call.
+    pub is_steady: bool,
+    /// Its gateway may hold a first answer back for this long.
+    pub answer_delay: Duration,
     last_heard: Heard,
     /// What has come since a read last ended with a whole frame.
     unfinished_bytes: u64,
@@ -129,6 +134,8 @@ impl Liveness {
             is_late: false,
             is_greeted: false,
             probes_rarely: false,
+            is_steady: false,
+            answer_delay: Duration::ZERO,
             last_heard: Heard::Message,
             unfinished_bytes: 0,
             silence: Silence::default(),
@@ -270,7 +277,7 @@ impl Liveness {
 
     pub fn end_nap(&mut self, now: Duration) {
         for _ in 0..self.nap.take().map_or(0, |it| it.skipped(now)) {
-            self.count_period();
+            self.count_period(self.patience.check_period);
         }
     }
 
@@ -281,16 +288,36 @@ impl Liveness {
         }
     }
 
+    /// The time to the next check. A steady phone's first answer is missed at its very time.
+    pub fn period(&self, round_trip: RoundTrip) -> Duration {
+        if self.is_late && self.silence.length() >= self.patience.quiet_in_a_long_wait {
+            return self.patience.check_period_in_a_silence;
+        }
+        let due = self.limits(Urgency::Payer, round_trip).0;
+        let left = due
+            .checked_sub(self.silence.length())
+            .filter(|it| !it.is_zero());
+        let left = left.filter(|_| self.is_steady && !self.is_greeted);
+        left.unwrap_or(Duration::MAX)
+            .min(self.patience.check_period)
+    }
+
     /// Returns the silence.
-    fn count_period(&mut self) -> Duration {
+    fn count_period(&mut self, period: Duration) -> Duration {
         self.stutter -= self.stutter / STUTTER_FADE;
-        self.silence.check(self.patience.check_period)
+        self.silence.check(period)
     }
 
     /// How long an answer may take, and how long after that the server is dead.
     fn limits(&self, urgency: Urgency, round_trip: RoundTrip) -> (Duration, Duration) {
         match urgency {
-            Urgency::Payer => (HEDGE.limit(round_trip.smoothed()), self.patience.dead_after),
+            Urgency::Payer => {
+                let limit = match self.is_steady {
+                    true => steady_limit(round_trip.smoothed()),
+                    false => HEDGE.limit(round_trip.smoothed()),
+                };
+                (limit + self.answer_delay, self.patience.dead_after)
+            }
             Urgency::Usual => (round_trip.late_after(), self.patience.dead_after),
             Urgency::Listener => (round_trip.late_after(), REPLACE_AFTER),
             Urgency::Background => (round_trip.late_after() + SLOWEST_ROUND_TRIP, REPLACE_AFTER),
@@ -313,7 +340,7 @@ impl Liveness {
             (self.silence, self.asked_at, self.is_late) = (Silence::default(), None, false);
             return Verdict::Idle;
         };
-        let silence = self.count_period();
+        let silence = self.count_period(self.period(round_trip));
         let is_stale = |measured_at| silence.is_zero() && now - measured_at > MEASURE_EVERY;
         if !self.is_greeted {
             self.asked_at = Some(Duration::ZERO);

@@ -100,8 +100,9 @@ impl Link {
             && state.calls_in_flight() <= MAX_DATAGRAMS_AT_ONCE
             && datagram::may_carry(&body);
         // The silence that a racing call flees may be the phone's own slow link, so its bytes go out
-        // only once this server has answered.
-        let probes_first = caller.is_racing() && !state.has_just_answered(now, round_trip);
+        // only once this server has answered. A steady phone has reason to think otherwise.
+        let probes_first =
+            caller.is_racing() && !caller.is_steady() && !state.has_just_answered(now, round_trip);
         if !by_datagram || !link.memory.trusts_datagrams(now) || probes_first {
             state.unwritten.insert(id, body.clone());
         }
@@ -114,9 +115,18 @@ impl Link {
         }
         if by_datagram {
             self.datagrams_in_a_row += 1;
+            // A copy follows a silence, and a wait for an outcome is never answered at once.
+            let is_first = !caller.is_racing();
+            let is_frugal = is_first
+                && wait != Wait::Outcome
+                && link.common.patience.is_frugal
+                && link.trusts_datagrams();
+            let exchange = Exchange::start(link, id, body, probes_first, is_frugal);
+            let liveness = &mut link.state.liveness;
+            liveness.is_steady = is_first && caller.is_steady();
+            liveness.answer_delay = exchange.call.answer_delay().max(liveness.answer_delay);
             self.exchanges.reserve_exact(1);
-            self.exchanges
-                .push(Exchange::start(link, id, body, probes_first));
+            self.exchanges.push(exchange);
         }
         Ok(id)
     }

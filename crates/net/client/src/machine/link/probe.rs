@@ -44,7 +44,11 @@ impl Probe {
     pub fn handle_packet(&self, link: &mut Scope, packet: &Packet) -> bool {
         let sent = self.sent_at.get(usize::from(packet.copy));
         let sent = sent.filter(|_| packet.call == self.number);
-        sent.map(|&sent| link.note_answer(packet, sent)).is_some()
+        if let Some(&sent) = sent {
+            link.memory.observe(link.now - sent);
+            link.note_answer(packet);
+        }
+        sent.is_some()
     }
 
     fn send(&mut self, link: &mut Scope) {

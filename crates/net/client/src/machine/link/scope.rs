@@ -105,12 +105,14 @@ impl Scope<'_> {
     }
 
     /// Takes what an answer to a probe or a request shows.
-    pub(super) fn note_answer(&mut self, answer: &Packet, sent: Duration) {
+    pub(super) fn note_answer(&mut self, answer: &Packet) {
         let (now, condition, memory) = (self.now, answer.condition(), &mut *self.memory);
-        memory.observe(now - sent);
+
         memory.known.udp_blocked = false;
         (memory.datagram_heard_at, memory.silent_since) = (Some(now), None);
-        memory.shared_delay = condition.map(|it| (now, it.shared_delay));
+        memory.shared_delay = condition
+            .map(|it| (now, it.shared_delay))
+            .or(memory.shared_delay);
         self.state.datagram_heard_at = Some(now);
         self.state.is_turning_away = condition.is_some_and(|it| it.is_turning_away);
     }

@@ -29,10 +29,13 @@ const SMALL_PAYMENT_BYTES: usize = 8 << 10;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(in crate::machine) enum Caller {
     Direct,
-    /// `is_racing` if it has a copy on a silent link, and must be told when this one is heard.
+
     Delivery {
         id: u64,
+        /// It has a copy on a silent link, and must be told when this one is heard.
         is_racing: bool,
+        /// Its phone puts a silence down to the gateway.
+        is_steady: bool,
     },
 }
 
@@ -42,6 +45,10 @@ impl Caller {
             Self::Direct => None,
             Self::Delivery { id, .. } => Some(id),
         }
+    }
+
+    pub fn is_steady(self) -> bool {
+        matches!(self, Self::Delivery { is_steady, .. } if is_steady)
     }
 
     pub fn is_racing(self) -> bool {
@@ -80,7 +87,7 @@ pub(super) enum Carrier {
     Session,
     /// The session may take it over.
     Datagram,
-    /// Its gateway has it, and will keep it for long.
+    /// Its gateway has it, and will keep it for longer than a link is usually left quiet.
     HeldDatagram,
 }
 

@@ -61,7 +61,7 @@ impl Watch {
             }
             Self::Starting | Self::Idle { .. } | Self::Checked => {
                 self.stop(link);
-                let at = link.now + link.common.patience.check_period;
+                let at = link.now + link.state.liveness.period(link.memory.round_trip());
                 *self = begin_nap(link).unwrap_or(Self::Checking { at });
             }
             Self::Napping { nap, urgency }
@@ -214,6 +214,7 @@ fn report_silence(link: &mut Scope) {
     if let Some(opened_at) = link.state.opened_at {
         link.memory.black_hole.handle_late_session(now, opened_at);
     }
+
     link.memory.silent_since.get_or_insert(now);
     let direct = link.state.give_up_direct_calls();
     link.fail(direct, SILENT);

@@ -1,0 +1,5 @@
+//! The phone's machine against the gateway's real door, in virtual time.
+
+mod frugal;
+mod races;
+mod world;

@@ -1,0 +1,90 @@
+//! Prints the tables of `journal/frugal-phones.md`:
+//! `cargo test -p tally-client --test virtual_time -- --ignored --nocapture`
+
+use tally_client::Patience;
+
+use crate::world::{Errand, Figures, RELEASED, Setting, ms, play, rush};
+
+const RIVALS: [(&str, Patience); 2] = [("0.6.0", RELEASED), ("today", Patience::PHONE)];
+
+#[test]
+#[ignore = "it only prints"]
+fn calm_loss_and_dead_gateways() {
+    type Scene = (&'static str, Errand, u32, fn(&mut Setting));
+    let scenes: [Scene; 13] = [
+        ("calm", Errand::Pay, 1, |_| ()),
+        ("calm, claim", Errand::Claim, 1, |_| ()),
+        ("calm, read", Errand::Read(900), 1, |_| ()),
+        ("calm, read of a note", Errand::Read(1450), 1, |_| ()),
+        ("2% loss", Errand::Pay, 1, |it| it.loss = 0.02),
+        ("2% loss, read", Errand::Read(1450), 1, |it| it.loss = 0.02),
+        ("10% loss", Errand::Pay, 1, |it| it.loss = 0.1),
+        ("jitter of 30 ms", Errand::Pay, 200, |it| it.jitter = ms(30)),
+        ("radio asleep, 10%", Errand::Pay, 200, |it| {
+            it.radio = (0.1, ms(260))
+        }),
+        ("radio asleep, 50%", Errand::Pay, 200, |it| {
+            it.radio = (0.5, ms(260))
+        }),
+        ("a region gone", Errand::Pay, 1, |it| {
+            it.dead.0 = |it| it % 3 == 0
+        }),
+        ("a region gone, read", Errand::Read(1450), 1, |it| {
+            it.dead.0 = |it| it % 3 == 0
+        }),
+        ("a region goes", Errand::Pay, 1, |it| {
+            it.dead = (|it| it % 3 == 0, ms(2000))
+        }),
+    ];
+    for (scene, errand, rounds, change) in scenes {
+        for (rival, patience) in RIVALS {
+            let mut setting = Setting {
+                patience,
+                ..Setting::default()
+            };
+            change(&mut setting);
+            let figures = play(setting, errand, (4000 / rounds as usize).max(50), rounds);
+            println!("{scene:22} {rival:6} {figures:.3?}");
+        }
+    }
+}
+
+/// Each of three gateways reads 25 packets a second, and its buffer holds 2.7 s of them, or 0.1.
+#[test]
+#[ignore = "it only prints"]
+fn overload() {
+    for (buffer, rush_rate) in [(2700, 150), (100, 150)] {
+        for calm_rate in [15, 37] {
+            for (rival, patience) in RIVALS {
+                let setting = Setting {
+                    patience,
+                    gateways: 3,
+                    capacity: (ms(40), ms(buffer)),
+                    ..Setting::default()
+                };
+                let world = rush(setting, &[(5, calm_rate), (20, rush_rate), (45, calm_rate)]);
+                let paid_at = world.taps.iter().filter_map(|it| Some(it.at + it.wait?));
+                let paid = paid_at
+                    .filter(|it| (15..25).contains(&it.as_secs()))
+                    .count()
+                    / 10;
+                let within = |seconds: std::ops::Range<u64>| {
+                    Figures::of(
+                        world
+                            .taps
+                            .iter()
+                            .filter(|it| seconds.contains(&it.at.as_secs())),
+                    )
+                };
+                let calm = (25..70)
+                    .rfind(|&it| within(it..it + 1).p99 >= 1000)
+                    .map_or(0, |it| it - 24);
+                let (rush, last) = (within(15..25), within(55..65));
+                println!(
+                    "buffer {buffer:4} ms, {calm_rate}/{rush_rate} {rival:6} paid {paid}/s with {:.1} datagrams and {:.2} dials; calm after {calm} s; {last:.1?}",
+                    rush.datagrams, rush.dials
+                );
+            }
+        }
+    }
+}
