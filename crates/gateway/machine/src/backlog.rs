@@ -1,7 +1,9 @@
-//! Knows whether an outage's backlog is being cleared, and meanwhile has wallets put off claims and voids.
+//! Has wallets put off what can wait: claims and voids while an outage's backlog is being cleared, and
+//! voids while the pool is full.
 //!
 //! Each payment that an outage has held brings a claim or a void within seconds of its end. Those would
-//! be shed and come again, just when payers need their answers. See `journal/deferred-claims.md`.
+//! be shed and come again, just when payers need their answers. See `journal/deferred-claims.md` and
+//! `journal/voids-wait.md`.
 
 use std::{
     ops::Range,
@@ -10,12 +12,17 @@ use std::{
 
 use tally_api::{MAX_DEFER, ReplyBody};
 use tally_protocol::Header;
-use tally_timing::STALL;
+use tally_timing::{PROOF, SLOWEST_ANSWER, STALL};
 
 use crate::{
     limits::{DEFER_FOR_A_CALL, LONGEST_CLEARING, SHORTEST_CLEARING},
     offers::millis,
 };
+
+/// A pool that needs this long for its queue is full. A shorter queue of voids keeps its slots busy.
+const FULL_POOL: Duration = SLOWEST_ANSWER;
+/// Wallets ask again after so many times as long as the pool has had no slot to spare.
+const PAUSE_FACTOR: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -23,6 +30,9 @@ pub(crate) struct Backlog {
     most_reads: usize,
     defer: Duration,
     clearing: Option<Range<Instant>>,
+    /// Since when the pool has had more than a round of proofs queued.
+    pool_busy_since: Option<Instant>,
+    pool_is_full: bool,
 }
 
 impl Backlog {
@@ -44,6 +54,12 @@ impl Backlog {
         }
     }
 
+    /// The pool needs so long for all that is `queued`.
+    pub fn pool_has(&mut self, now: Instant, queued: Duration) {
+        self.pool_busy_since = (queued > PROOF).then(|| self.pool_busy_since.unwrap_or(now));
+        self.pool_is_full = queued >= FULL_POOL;
+    }
+
     pub fn is_clearing(&self, now: Instant) -> bool {
         self.clearing.as_ref().is_some_and(|it| now < it.end)
     }
@@ -62,6 +78,12 @@ impl Backlog {
             ReplyBody::Notes(page) => page.defer_ms = millis(self.defer),
             ReplyBody::Account(proof) => proof.defer_ms = millis(self.defer),
             _ => {}
+        }
+        if let (ReplyBody::Account(proof), Some(since)) = (reply, self.pool_busy_since)
+            && self.pool_is_full
+        {
+            let pause = (PAUSE_FACTOR * (now - since)).clamp(FULL_POOL, MAX_DEFER);
+            (proof.pool_is_full, proof.defer_ms) = (true, proof.defer_ms.max(millis(pause)));
         }
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Placed {
     pub is_claim: bool,
     /// It pays nobody, and is no bulk claim.
     pub can_wait: bool,
+    /// Its sender's word, if it gave one.
+    pub is_void: Option<bool>,
     intent: Intent,
 }
 
@@ -38,12 +40,20 @@ impl From<Intent> for Placed {
             newest_era: intent.nullifiers().map(|it| it.era).max(),
             is_claim: intent.is_claim(),
             can_wait: intent.outputs().len() == 0 && !intent.is_bulk_claim(),
+            is_void: None,
             intent,
         }
     }
 }
 
 impl Placed {
+    pub fn new(intent: Intent, is_void: Option<bool>) -> Self {
+        Self {
+            is_void,
+            ..intent.into()
+        }
+    }
+
     /// It stays the same when a wallet builds the payment anew, as it does once a short deadline has passed.
     pub fn payment_key(&self) -> u64 {
         match self.outputs().next() {

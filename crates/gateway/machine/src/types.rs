@@ -94,8 +94,8 @@ impl Decoded {
             _ => None,
         };
         Ok(Self {
+            intent: intent.map(|it| Placed::new(it, request.is_void)),
             request,
-            intent: intent.map(Placed::from),
             unverified,
         })
     }

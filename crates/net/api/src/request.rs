@@ -17,6 +17,8 @@ pub struct Request {
     pub call: Call,
     /// Only with a `Prove` or a `Submit`.
     pub pass: Option<Box<Pass>>,
+    /// Only with a `Prove`: whether it does no more than make a failure final, if its wallet says.
+    pub is_void: Option<bool>,
     /// Only with `Notes`: that field of the newest header that the client has seen.
     pub restored_ms: Option<u64>,
     /// A replica is to refuse it rather than wait for its object store. Only with reads of old blocks.
@@ -84,6 +86,7 @@ impl Call {
             min_height,
             call: self,
             pass: None,
+            is_void: None,
             restored_ms: None,
             skips_store: false,
         }
@@ -96,17 +99,18 @@ macro_rules! calls {
     ($(
         $body:ident($message:ident) =
         $call:ident $(($only:ident))? $({ $($field:ident),* })? $(and $pass:ident)?
-        $(with $restored:ident)? $(or $skips:ident)?;
+        $(with $extra:ident)? $(or $skips:ident)?;
     )*) => {
         impl From<Request> for CallBody {
-            fn from(Request { min_height, call, pass, restored_ms, skips_store }: Request) -> Self {
+            fn from(request: Request) -> Self {
+                let Request { min_height, call, pass, skips_store, .. } = request;
                 match call {$(
                     Call::$call $(($only))? $({ $($field),* })? => Self::$body(pb::$message {
                         min_height,
                         $($only: $only.to_wire(),)?
                         $($($field: $field.to_wire(),)*)?
                         $($pass: pass.map_or_else(Bytes::new, |it| to_bytes(&it)),)?
-                        $($restored: restored_ms,)?
+                        $($extra: request.$extra,)?
                         $($skips: skips_store,)?
                     }),
                 )*}
@@ -117,7 +121,7 @@ macro_rules! calls {
             Ok(match body {$(
                 CallBody::$body(message) => Request {
                     $($pass: decode_pass(&message.$pass)?,)?
-                    $($restored: message.$restored,)?
+                    $($extra: message.$extra,)?
                     $($skips: message.$skips,)?
                     ..Call::$call
                         $((Field::from_wire(message.$only)?))?
@@ -146,7 +150,7 @@ calls! {
     Submit(SubmitRequest) = Submit { intent, reference, proof } and pass;
     Prove(ProveRequest) = Prove {
         intent, sealed_witness, ticket, own_proof_ms, anchor_height, patience_ms
-    } and pass;
+    } and pass with is_void;
 }
 
 impl TryFrom<CallBody> for Request {

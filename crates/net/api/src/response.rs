@@ -27,6 +27,8 @@ pub struct Response {
     pub lost_races: Vec<LostRace>,
     /// Only with an account or notes: claims and voids that can wait should be spread over this long.
     pub defer: Duration,
+    /// Only with an account: a void would find no room, so ask again after `defer`.
+    pub pool_is_full: bool,
 }
 
 impl Response {
@@ -36,6 +38,7 @@ impl Response {
             answer,
             lost_races: Vec::new(),
             defer: Duration::ZERO,
+            pool_is_full: false,
         }
     }
 }
@@ -185,12 +188,12 @@ parts! {
     CommittedTransaction { intent, receipt, first_note }
 }
 
-/// The same for a whole answer, whose message has a `height` too, and perhaps a hint.
+/// The same for a whole answer, whose message has a `height` too, and perhaps hints.
 macro_rules! answers {
-    ($($message:ident = $answer:ident { $($field:ident),* } $(+ $hint:ident)?)*) => {$(
+    ($($message:ident = $answer:ident { $($field:ident),* } $(+ ($($hint:ident: $kind:ty),*))?)*) => {$(
         impl $answer {
-            fn at(self, height: u64 $(, $hint: u32)?) -> pb::$message {
-                pb::$message { height, $($hint,)? $($field: self.$field.to_wire()),* }
+            fn at(self, height: u64 $($(, $hint: $kind)*)?) -> pb::$message {
+                pb::$message { height, $($($hint,)*)? $($field: self.$field.to_wire()),* }
             }
         }
 
@@ -207,9 +210,10 @@ macro_rules! answers {
 answers! {
     GetBlockPathResponse = BlockPathAnswer { tip, path }
     GetBlockResponse = BlockPage { header, entries, entry_count }
-    GetAccountResponse = AccountAnswer { tip, proof, control, age_ms, rulebook } + defer_ms
+    GetAccountResponse = AccountAnswer { tip, proof, control, age_ms, rulebook }
+        + (defer_ms: u32, pool_is_full: bool)
     GetNullifiersResponse = NullifiersAnswer { tip, proofs }
-    NotesResponse = NotesPage { tip, notes, blocks, next_position, more } + defer_ms
+    NotesResponse = NotesPage { tip, notes, blocks, next_position, more } + (defer_ms: u32)
     GetNotePositionsResponse = PositionsPage { positions, next_position, more }
     GetTransactionsResponse = TransactionsPage { transactions, more, earlier_block }
 }
@@ -221,6 +225,7 @@ impl From<Response> for ReplyBody {
             answer,
             lost_races,
             defer,
+            pool_is_full,
         }: Response,
     ) -> Self {
         let defer_ms = defer.as_millis().try_into().unwrap_or(u32::MAX);
@@ -241,7 +246,7 @@ impl From<Response> for ReplyBody {
             }),
             Answer::BlockPath(it) => Self::BlockPath(it.at(height)),
             Answer::Block(it) => Self::Block(it.at(height)),
-            Answer::Account(it) => Self::Account(it.at(height, defer_ms)),
+            Answer::Account(it) => Self::Account(it.at(height, defer_ms, pool_is_full)),
             Answer::Nullifiers(it) => Self::Nullifiers(it.at(height)),
             Answer::Notes(it) => Self::Notes(it.at(height, defer_ms)),
             Answer::NotePositions(it) => Self::NotePositions(it.at(height)),
@@ -270,10 +275,10 @@ impl ReplyBody {
             Self::Outcome(it) => Field::from_wire(std::mem::take(&mut it.lost_races))?,
             _ => Vec::new(),
         };
-        let defer_ms = match &self {
-            Self::Account(it) => it.defer_ms,
-            Self::Notes(it) => it.defer_ms,
-            _ => 0,
+        let (defer_ms, pool_is_full) = match &self {
+            Self::Account(it) => (it.defer_ms, it.pool_is_full),
+            Self::Notes(it) => (it.defer_ms, false),
+            _ => (0, false),
         };
         let (height, answer) = match self {
             Self::Refusal(refusal) => return Ok(Err(refusal)),
@@ -305,6 +310,7 @@ impl ReplyBody {
             answer,
             lost_races,
             defer: Duration::from_millis(defer_ms.into()),
+            pool_is_full,
         }))
     }
 }

@@ -238,9 +238,12 @@ impl Router {
             .dispatchers
             .connected()
             .filter_map(|(_, it)| it.status?.height);
+        let slots: u64 = serving.clone().map(|(_, it)| u64::from(it.slots)).sum();
+        let queued: u64 = serving.clone().map(|(_, it)| it.queued).sum();
         Outlook {
-            wait: (serving.clone().map(|(_, it)| it.wait_us).max()).map(Duration::from_micros),
-            slots: serving.map(|(_, it)| u64::from(it.slots)).sum(),
+            wait: (serving.map(|(_, it)| it.wait_us).max()).map(Duration::from_micros),
+            backlog: PROOF.mul_f64(queued.min(u32::MAX.into()) as f64 / slots.max(1) as f64),
+            slots,
             height: heights.max(),
             // A pool that works off an outage is as busy as it can be, whatever the door lets in.
             delay: self.dispatchers.longest_delay()

@@ -47,6 +47,8 @@ pub struct Job {
     pub own_proof: Option<Duration>,
     /// From an earlier refusal, or empty.
     pub ticket: Bytes,
+    /// Whether it only makes a failure final, if its wallet says.
+    pub is_void: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,6 +130,8 @@ pub struct Outlook {
     /// How long a new payment would queue before its proof starts: zero in a calm pool. `None` if
     /// no dispatcher with a prover can be reached.
     pub wait: Option<Duration>,
+    /// How long the pool needs for all that is queued, claims and voids too.
+    pub backlog: Duration,
     /// The slots behind the dispatchers that this gateway uses.
     pub slots: u64,
     /// The newest block that any dispatcher knows, or `None` if none can be reached.

@@ -248,6 +248,7 @@ async fn offer(args: &Args, links: &[PoolLink], heard: &Mutex<Heard>, jobs: &[(I
                 time_left: PATIENCE,
                 waited: Duration::ZERO,
                 own_proof: None,
+                is_void: None,
                 ticket: Bytes::new(),
             })
         };

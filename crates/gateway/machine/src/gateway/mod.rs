@@ -106,6 +106,7 @@ impl<C: Caller> Gateway<C> {
                     let delay = outlook.delay.saturating_sub(self.replicas.least_delay());
                     self.jobs.admission.pool_delay = delay;
                     self.fitness.pool_is(now, outlook);
+                    self.out.backlog.pool_has(now, outlook.backlog);
                     // One that came just before the last prover was missed is stuck too.
                     if outlook.wait.is_none() && self.jobs.has_any() {
                         self.fitness.payment_came(now, true);

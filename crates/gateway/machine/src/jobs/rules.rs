@@ -295,6 +295,7 @@ impl<C: Caller> Jobs<C> {
             waited: now - job.queued_since,
             own_proof: witness.own_proof().filter(|_| may_prove),
             ticket: witness.ticket.clone(),
+            is_void: job.intent.is_void,
         }));
         job.stage = Stage::Pooled {
             is_held,

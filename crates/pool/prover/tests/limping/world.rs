@@ -511,6 +511,7 @@ impl World {
             time_left: self.patience.unwrap_or(Duration::from_secs(600)),
             waited: Duration::ZERO,
             own_proof: None,
+            is_void: None,
             ticket: Bytes::new(),
         }
     }

@@ -193,6 +193,7 @@ impl Network {
             time_left: PATIENCE,
             waited: Duration::ZERO,
             own_proof: None,
+            is_void: None,
             ticket: Default::default(),
         }
     }

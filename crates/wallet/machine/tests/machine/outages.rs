@@ -33,6 +33,7 @@ fn through(world: &mut World, outage: Outage, taps: u32, give_up: Duration) -> D
             height: tip.header.height,
             lost_races: Vec::new(),
             defer: Duration::ZERO,
+            pool_is_full: false,
             answer: Answer::Outcome(Outcome::Pending {
                 tip: tip.clone().into(),
             }),

@@ -166,6 +166,7 @@ impl Chain {
             height: self.tip().height,
             lost_races: self.lost_races_with(call, &answer),
             defer: self.defer,
+            pool_is_full: false,
             answer,
         })
     }
