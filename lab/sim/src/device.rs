@@ -14,7 +14,7 @@ use tally_wallet_machine::{
     Action, CallId, Change, Event, Key, Order, Output, Proving, Saved, Seed, Wallet,
 };
 
-use crate::network::{LinkId, Network, Node};
+use crate::network::{Kind, LinkId, Network, Node};
 use crate::replica::Heard;
 use crate::setting::{FUNDED, Setting, Time, millis, pick};
 use crate::world::World;
@@ -302,9 +302,9 @@ impl World {
         };
         let (to, lost) = (it.gateway, question.clone());
         let gateway = Node::Gateway(to);
-        self.net.trace(format_args!(
-            "{node:?} asks {gateway:?}: {call} {:.24}",
-            format!("{:?}", question.request.call)
+        let asked = std::fmt::from_fn(|f| f.pad(&format!("{:?}", question.request.call)));
+        (self.net).trace(format_args!(
+            "{node:?} asks {gateway:?}: {call} {asked:.24}"
         ));
         let link = self.net.open(node, gateway, SILENCE, move |world| {
             world.reply_arrived(&lost, None)
@@ -325,7 +325,8 @@ impl World {
                 world.call_arrived(to, 0, copy)
             });
         }
-        self.net.send(link, node, "", move |world| {
+        let message = Kind::Call.of_request(&question.request);
+        self.net.send(link, node, message, move |world| {
             match world.withholds(&question)? {
                 true => world.net.hang_up(link, gateway),
                 false => world.call_arrived(to, link, question)?,

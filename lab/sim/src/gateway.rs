@@ -1,24 +1,22 @@
 //! Carries out what a gateway's machine and its router of jobs ask for.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::time::Instant;
 
 use anyhow::Result;
 use rand::prelude::*;
-use tally_api::{AccountRow, Call, Cause, Refusal, ReplyBody, Request, pb};
+use tally_api::{AccountRow, Call, Cause, Refusal, ReplyBody, pb};
 use tally_gateway_machine::{
-    self as machine, Block, Client, Config, Decoded, Output, Probed, Read, StreamId,
+    self as machine, Block, Config, Output, Probed, Read, ReadKind, StreamId, limits::TICK,
 };
 use tally_pool_link::Router;
-use tally_protocol::{Grant, Intent, SigningKey, VERSION};
+use tally_protocol::{Grant, SigningKey};
 use tally_timing::STALL;
 
-use crate::device::Question;
-use crate::network::{LinkId, Network, Node};
-use crate::replica::{Heard, SILENCE};
-use crate::setting::{DISPATCHERS, Setting, millis};
+use crate::door::Caller;
+use crate::network::{Kind, LinkId, Network, Node};
+use crate::replica::{Heard, SILENCE, number_of};
+use crate::setting::{Setting, millis};
 use crate::world::World;
 
 pub struct Gateway {
@@ -32,20 +30,8 @@ pub struct Gateway {
     pub pool_links: BTreeMap<usize, LinkId>,
     /// By gateway.
     peer_links: BTreeMap<usize, LinkId>,
-    feed: LinkId,
+    feed: (LinkId, StreamId),
     offers: (LinkId, StreamId),
-}
-
-pub struct Caller {
-    link: LinkId,
-    question: Question,
-    is_gone: Rc<Cell<bool>>,
-}
-
-impl machine::Caller for Caller {
-    fn is_gone(&self) -> bool {
-        self.is_gone.get()
-    }
 }
 
 impl Gateway {
@@ -60,7 +46,9 @@ impl Gateway {
             has_gateway_list: true,
             cores: 2,
             run: net.now.as_micros() as u64 + 1,
-            near_replicas: Vec::new(),
+            near_replicas: Vec::from_iter(
+                (0..setting.replicas()).filter(|it| setting.are_near(index, *it)),
+            ),
         };
         Self {
             machine: machine::Gateway::new(epoch + net.now, config),
@@ -69,7 +57,7 @@ impl Gateway {
             keeps_its_disk: false,
             pool_links: BTreeMap::new(),
             peer_links: BTreeMap::new(),
-            feed: 0,
+            feed: (0, 0),
             offers: (0, 0),
         }
     }
@@ -91,15 +79,24 @@ impl World {
                 Ok(())
             });
         for peer in (0..self.setting.gateways).filter(|peer| *peer != index) {
-            (self.gateways[index].machine).meet(self.epoch + self.net.now, peer as u32, false);
+            let is_near = self.setting.are_near(index, peer);
+            (self.gateways[index].machine).meet(self.epoch + self.net.now, peer as u32, is_near);
         }
-        (0..DISPATCHERS).for_each(|to| self.dial_as_gateway(index, to));
+        (0..self.setting.dispatchers).for_each(|to| self.dial_as_gateway(index, to));
+        if self.net.has_capacity(Node::Gateway(index)) {
+            self.net
+                .every(Node::Gateway(index), TICK / 2, move |world| {
+                    world.tell_of_arriving_bytes(index);
+                    Ok(())
+                });
+        }
         self.introduce_mirrors(index);
         self.keep_calling_rosters(index);
     }
 
     pub fn introduce_mirrors(&mut self, index: usize) {
-        let mirrors = Vec::from_iter((machine::FIRST_MIRROR..).take(self.mirrors.len()));
+        let own = (index % self.setting.zones..self.mirrors.len()).step_by(self.setting.zones);
+        let mirrors = Vec::from_iter(own.map(|it| machine::FIRST_MIRROR + it));
         if !mirrors.is_empty() {
             (self.gateways[index].machine).set_mirrors(self.epoch + self.net.now, &mirrors);
         }
@@ -115,27 +112,20 @@ impl World {
         Ok(())
     }
 
-    pub fn call_arrived(&mut self, index: usize, link: LinkId, question: Question) -> Result<()> {
-        let request = Request::clone(&question.request);
-        let call = Decoded::new(&self.setting.genesis().network(), request, VERSION.into())?;
-        if let Call::Prove { intent, .. } | Call::Submit { intent, .. } = &question.request.call {
-            let intent = Intent::decode(&self.setting.genesis().network(), intent.clone())?;
-            self.oracle.promised.arrived(intent.id());
+    /// Where links have a rate, a block or an answer may take long. Its first bytes show that it comes.
+    fn tell_of_arriving_bytes(&mut self, index: usize) {
+        let (it, node) = (&mut self.gateways[index], Node::Gateway(index));
+        let servers = (0..self.replicas.len()).map(Node::Replica);
+        let servers = servers.chain((0..self.mirrors.len()).map(Node::Mirror));
+        for (from, kind) in self.net.arriving(node, servers) {
+            if kind == Kind::Feed && self.net.peer(it.feed.0, node) == Some(from) {
+                (it.machine).handle_feed_bytes(self.epoch + self.net.now, it.feed.1);
+            } else if kind == Kind::Answer {
+                for kind in ReadKind::ALL {
+                    it.machine.handle_read_bytes(number_of(from), kind);
+                }
+            }
         }
-        let (is_gone, client) = (
-            Rc::new(Cell::new(false)),
-            Client::Connection(question.device as u64),
-        );
-        let caller = Caller {
-            link,
-            question,
-            is_gone: is_gone.clone(),
-        };
-        self.net.if_lost(link, Node::Gateway(index), move |_| {
-            is_gone.set(true);
-            Ok(())
-        });
-        self.tell_gateway(index, |it, now| it.handle_call(now, client, call, caller))
     }
 
     pub fn granted(&mut self, index: usize, grant: &pb::Grant) {
@@ -198,13 +188,7 @@ impl World {
             }
         };
         match output {
-            Output::Reply(Caller { link, question, .. }, reply) => {
-                let reply = reply.into_response();
-                self.oracle.answered(&question, &reply)?;
-                self.net.reply(link, node, "", move |world| {
-                    world.reply_arrived(&question, Some(reply))
-                });
-            }
+            Output::Reply(caller, reply) => self.reply_to(index, caller, reply)?,
             Output::Receipts(receipts) => {
                 for (caller, reply) in receipts.into_replies() {
                     self.carry_out(index, Output::Reply(caller, reply))?;
@@ -247,9 +231,9 @@ impl World {
                     let block = Block::check(&world.setting.headers, summary)?;
                     world.tell_gateway(index, |it, now| it.handle_block(now, block))
                 };
-                self.net.hang_up(self.gateways[index].feed, node);
-                self.gateways[index].feed =
-                    self.follow((node, replica), request, take, ended(stream));
+                self.net.hang_up(self.gateways[index].feed.0, node);
+                let link = self.follow((node, replica), request, take, ended(stream));
+                self.gateways[index].feed = (link, stream);
             }
             Output::LoadAccounts {
                 stream, replica, ..
@@ -275,7 +259,7 @@ impl World {
                 if net.peer(*link, node).is_none() {
                     *link = net.open(node, Node::Gateway(peer), STALL, |_| Ok(()));
                 }
-                net.send(*link, node, "", move |world| {
+                net.send(*link, node, Kind::Bulletin.of(&bulletin), move |world| {
                     world.tell_gateway(peer, |it, now| {
                         it.handle_bulletin(now, index as u32, bulletin)
                     })

@@ -13,9 +13,11 @@ mod business;
 mod clock;
 mod device;
 mod disk;
+mod door;
 mod faults;
 mod gateway;
 mod log;
+#[expect(dead_code, unused_imports, reason = "no scene sets a capacity yet")]
 mod network;
 mod oracle;
 mod overload;

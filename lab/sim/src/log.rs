@@ -11,7 +11,7 @@ use rand::prelude::*;
 use tally_consensus::{Phase, Position, Status};
 use tally_timing::HICCUP;
 
-use crate::network::{Act, Node};
+use crate::network::{Act, Kind, Message, Node};
 use crate::setting::{Time, millis};
 use crate::world::World;
 
@@ -28,6 +28,8 @@ pub struct Log {
     has_lapsed: bool,
     /// How many entries each replica has told this leader that it has stored.
     acknowledged: BTreeMap<usize, usize>,
+    /// How many entries this leader has sent.
+    sent: usize,
     lease_ends: Time,
     /// By replica.
     pub members: Vec<Member>,
@@ -183,18 +185,31 @@ impl World {
         (log.term, log.leader, log.has_lapsed) = (log.term + 1, leader, false);
         log.lease_ends = self.net.now + LEASE * u32::from(leader.is_some());
         log.acknowledged.clear();
+        log.sent = log.committed;
         (self.net).trace(format_args!("{leader:?} leads term {}", log.term));
     }
 
     /// Tells every replica how long the log is and how much of it is committed.
     pub fn replicate(&mut self, leader: usize) {
-        let log = &self.log;
+        let log = &mut self.log;
         if !log.is_led_by(leader, log.term) {
             return;
         }
         let (term, length, committed) = (log.term, log.entries.len(), log.committed);
+        let unsent = &log.entries[std::mem::replace(&mut log.sent, length)..];
+        let append = Kind::Append.sized(unsent.iter().map(Bytes::len).sum());
         for index in 0..self.replicas.len() {
-            self.tell(leader, index, "", move |world| {
+            // Entries that wait for a full link hold up no heartbeat.
+            if index != leader && self.net.has_capacity(Node::Replica(leader)) {
+                self.tell(leader, index, Kind::Heartbeat.bare(), move |world| {
+                    let member = &mut world.log.members[index];
+                    if member.heard == Some((leader, term)) {
+                        member.heard_at = world.net.now;
+                    }
+                    Ok(())
+                });
+            }
+            self.tell(leader, index, append, move |world| {
                 let (log, now) = (&mut world.log, world.net.now);
                 if log.term != term {
                     return Ok(());
@@ -230,7 +245,7 @@ impl World {
         }
         let is_news = log.acknowledged.get(&index) < Some(&stored);
         if let Some((leader, _)) = member.heard.filter(|(_, heard)| is_news && *heard == term) {
-            self.tell(index, leader, "has stored", move |world| {
+            self.tell(index, leader, Kind::Stored.bare(), move |world| {
                 if world.log.term == term {
                     world.acknowledge(leader, index, stored);
                 }
@@ -253,10 +268,10 @@ impl World {
         }
     }
 
-    fn tell(&mut self, from: usize, to: usize, what: &'static str, act: impl Act) {
+    fn tell(&mut self, from: usize, to: usize, message: Message, act: impl Act) {
         match from == to {
             true => self.net.after(Node::Replica(to), Duration::ZERO, act),
-            false => (self.net).post(Node::Replica(from), Node::Replica(to), what, act),
+            false => (self.net).post(Node::Replica(from), Node::Replica(to), message, act),
         }
     }
 }

@@ -18,7 +18,7 @@ use tally_prover::Engine;
 use tally_prover::slots::{self, Connection, Slots};
 use tally_timing::PROOF;
 
-use crate::network::{Act, LinkId, Network, Node};
+use crate::network::{Act, Kind, LinkId, Network, Node};
 use crate::setting::{DISPATCHERS, Setting, millis, pick};
 use crate::world::World;
 
@@ -88,19 +88,21 @@ impl World {
                 world.dial_as_gateway(index, to);
                 Ok(())
             });
-            world.net.send(link, node, "joins", move |world| {
+            world.net.send(link, node, Kind::Jobs.bare(), move |world| {
                 (0..2)
                     .for_each(|lane| world.dispatchers[to].handle_gateway_joined(2 * link + lane));
                 world.close_if_lost(to, link);
-                world.net.send(link, far_end, "", move |world| {
-                    world.gateways[index].pool_links.insert(to, link);
-                    (world.gateways[index].router).handle_connected(
-                        world.net.now,
-                        to as u32,
-                        index == to,
-                    );
-                    Ok(())
-                });
+                world
+                    .net
+                    .send(link, far_end, Kind::Proofs.bare(), move |world| {
+                        world.gateways[index].pool_links.insert(to, link);
+                        (world.gateways[index].router).handle_connected(
+                            world.net.now,
+                            to as u32,
+                            index == to,
+                        );
+                        Ok(())
+                    });
                 Ok(())
             });
             Ok(())
@@ -132,14 +134,15 @@ impl World {
                     let Some(&link) = links.get(&to) else {
                         continue;
                     };
-                    self.net.send(link, node, "", move |world| {
-                        (world.dispatchers[to]).handle_gateway_message(
-                            world.net.now,
-                            2 * link + lane as u64,
-                            message,
-                        );
-                        Ok(())
-                    });
+                    self.net
+                        .send(link, node, Kind::Jobs.of(&message), move |world| {
+                            (world.dispatchers[to]).handle_gateway_message(
+                                world.net.now,
+                                2 * link + lane as u64,
+                                message,
+                            );
+                            Ok(())
+                        });
                 }
                 router::Output::Reset { dispatcher } => {
                     self.net.note(node, "dispatchers left");
@@ -229,22 +232,24 @@ impl World {
             match output {
                 machine::Output::ToGateway(lane, message) => {
                     if let Some(Node::Gateway(to)) = self.net.peer(lane / 2, node) {
-                        self.net.send(lane / 2, node, "", move |world| {
-                            (world.gateways[to].router).handle_message(
-                                world.net.now,
-                                index as u32,
-                                message,
-                            );
-                            Ok(())
-                        });
+                        self.net
+                            .send(lane / 2, node, Kind::Proofs.of(&message), move |world| {
+                                (world.gateways[to].router).handle_message(
+                                    world.net.now,
+                                    index as u32,
+                                    message,
+                                );
+                                Ok(())
+                            });
                     }
                 }
                 machine::Output::ToProver(lane, message) => {
                     let (dispatcher, number) = (index as u32, lane / 2);
                     if let Some(Node::Prover(to)) = self.net.peer(number, node) {
-                        self.net.send(number, node, "", move |world| {
-                            world.tell_prover(to, prover_link(to, dispatcher, number), message)
-                        });
+                        self.net
+                            .send(number, node, Kind::Task.of(&message), move |world| {
+                                world.tell_prover(to, prover_link(to, dispatcher, number), message)
+                            });
                     }
                 }
                 machine::Output::Close(lane, _) => self.net.hang_up(lane / 2, node),
@@ -261,7 +266,7 @@ impl World {
     }
 
     pub fn start_prover(&mut self, index: usize) {
-        (0..DISPATCHERS).for_each(|to| self.dial_as_prover(index, to));
+        (0..self.setting.dispatchers).for_each(|to| self.dial_as_prover(index, to));
     }
 
     fn dial_as_prover(&mut self, index: usize, to: usize) {
@@ -290,15 +295,13 @@ impl World {
 
     fn send_to_dispatcher(&mut self, node: Node, link: Connection, message: from_prover::Message) {
         let (to, number) = (link.dispatcher as usize, link.number);
-        self.net.send(number, node, "", move |world| {
-            world.close_if_lost(to, number);
-            (world.dispatchers[to]).handle_prover_message(
-                world.net.now,
-                2 * number,
-                message.into(),
-            );
-            Ok(())
-        });
+        let message = wire::FromProver::from(message);
+        self.net
+            .send(number, node, Kind::TaskDone.of(&message), move |world| {
+                world.close_if_lost(to, number);
+                (world.dispatchers[to]).handle_prover_message(world.net.now, 2 * number, message);
+                Ok(())
+            });
     }
 
     fn tell_prover(

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tally_api::pb::{RosterEntries, RosterEntry};
 use tally_gateway_machine::{RosterAnswer, limits::ROSTER_PERIOD};
 
-use crate::network::Node;
+use crate::network::{Kind, Node};
 use crate::setting::Time;
 use crate::world::World;
 
@@ -32,7 +32,7 @@ impl World {
         let (from, to) = (Node::Gateway(index), Node::Replica(replica));
         let asked = self.epoch + self.net.now;
         let has_promises = self.gateways[index].machine.figures(asked).has_promises;
-        self.net.post(from, to, "", move |world| {
+        self.net.post(from, to, Kind::Roster.bare(), move |world| {
             let now = world.net.now;
             let roster = world.rosters.entry(replica).or_insert(Roster {
                 started: now,
@@ -58,9 +58,11 @@ impl World {
                     running_ms: ms_since(roster.started),
                 },
             };
-            world.net.post(to, from, "", move |world| {
-                world.tell_gateway(index, |it, now| it.handle_roster(now, &answer))
-            });
+            world
+                .net
+                .post(to, from, Kind::Roster.of(&answer.roster), move |world| {
+                    world.tell_gateway(index, |it, now| it.handle_roster(now, &answer))
+                });
             Ok(())
         });
     }

@@ -33,6 +33,9 @@ pub struct Setting {
     pub verifier: Verifier,
     pub pool_secret: SealingSecret,
     pub gateways: usize,
+    pub dispatchers: usize,
+    /// Each role's nodes go round the zones. With one, gateways know of none.
+    pub zones: usize,
     /// How many jobs fit in a gateway's journal. Such disks are small, and are never wiped.
     pub journal_jobs: Option<usize>,
     pub provers: usize,
@@ -75,6 +78,8 @@ impl Setting {
             network,
             seeds,
             gateways: GATEWAYS,
+            dispatchers: DISPATCHERS,
+            zones: 1,
             journal_jobs: None,
             provers: pick(rng, &[2, 3, 4]),
             queue_bytes: pick(rng, &[24 << 10, 2 << 30]),
@@ -93,6 +98,11 @@ impl Setting {
 
     pub fn replicas(&self) -> usize {
         self.keyring().replica_count()
+    }
+
+    /// Whether the nodes of these numbers are known to share a zone.
+    pub fn are_near(&self, one: usize, other: usize) -> bool {
+        self.zones > 1 && one % self.zones == other % self.zones
     }
 
     pub fn prover(&self, grant: Grant, key: SigningKey) -> Prover {

@@ -20,7 +20,7 @@ use crate::pool::{self, Prover};
 use crate::replica::{Mirror, Replica};
 use crate::rogue::Rogue;
 use crate::roster::Rosters;
-use crate::setting::{ACCOUNTS, DISPATCHERS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
+use crate::setting::{ACCOUNTS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::ACCOUNT_OF_DEVICE;
 
 pub const TICK: Duration = HICCUP;
@@ -124,7 +124,7 @@ impl World {
         let nodes = (0..setting.replicas())
             .map(Node::Replica)
             .chain((0..setting.gateways).map(Node::Gateway))
-            .chain((0..DISPATCHERS).map(Node::Dispatcher))
+            .chain((0..setting.dispatchers).map(Node::Dispatcher))
             .chain((0..setting.provers).map(Node::Prover))
             .chain((0..accounts.len()).map(Node::Device));
         nodes.for_each(|node| _ = net.machine(node));
@@ -133,7 +133,7 @@ impl World {
             gateways: (0..setting.gateways)
                 .map(|index| Gateway::new(index, epoch, &mut net, &setting))
                 .collect(),
-            dispatchers: (0..DISPATCHERS)
+            dispatchers: (0..setting.dispatchers)
                 .map(|it| pool::dispatcher(it, &setting))
                 .collect(),
             provers: (0..setting.provers)
@@ -168,14 +168,14 @@ impl World {
         }
     }
 
-    fn add_mirrors(&mut self, count: usize) -> Result<()> {
+    pub fn add_mirrors(&mut self, count: usize) -> Result<()> {
         for index in 0..count {
             self.net.machine(Node::Mirror(index));
             self.mirrors
                 .push(Mirror::new(self.net.now, index, &self.setting)?);
             self.start(Node::Mirror(index))?;
         }
-        (0..GATEWAYS).for_each(|index| self.introduce_mirrors(index));
+        (0..self.gateways.len()).for_each(|index| self.introduce_mirrors(index));
         Ok(())
     }
 

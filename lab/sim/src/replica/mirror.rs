@@ -1,21 +1,22 @@
 //! A mirror: the real machine, replay and relay, on simulated links and time. It restarts with no data.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::Result;
 use tally_api::pb;
-use tally_protocol::{Block, Entry, Header, decode};
+use tally_protocol::{Block, Entry, Header, decode, encode};
 use tally_replica::mirror::{self, ASK_EVERY, Lease, Relay, replay};
 
-use super::Replica;
+use super::{Replica, SILENCE};
 use crate::disk::Disk;
-use crate::network::{LinkId, Node};
+use crate::network::{Kind, LinkId, Node};
 use crate::setting::{Setting, Time};
 use crate::world::World;
 
-const FETCH_EVERY: Duration = Duration::from_millis(25);
+const TURN: Duration = Duration::from_millis(25);
 /// A restarted mirror so takes a second or two to catch up.
-const BLOCKS_PER_FETCH: usize = 8;
+const BLOCKS_PER_TURN: usize = 8;
 
 pub struct Mirror {
     machine: mirror::Mirror,
@@ -24,6 +25,10 @@ pub struct Mirror {
     relay: Relay,
     /// The source of the feed, and the link to it.
     feed: Option<(u32, LinkId)>,
+    /// The same for whole blocks.
+    blocks: Option<(u32, LinkId)>,
+    unapplied: VecDeque<Block>,
+    applied_in_turn: usize,
     _disk: Disk,
 }
 
@@ -36,8 +41,21 @@ impl Mirror {
             copy,
             relay: Relay::default(),
             feed: None,
+            blocks: None,
+            unapplied: VecDeque::new(),
+            applied_in_turn: 0,
             _disk: disk,
         })
+    }
+
+    fn apply_waiting(&mut self, setting: &Setting) -> Result<()> {
+        while self.applied_in_turn < BLOCKS_PER_TURN
+            && let Some(block) = self.unapplied.pop_front()
+        {
+            self.applied_in_turn += 1;
+            self.take(block, setting)?;
+        }
+        Ok(())
     }
 
     fn take(&mut self, block: Block, setting: &Setting) -> Result<()> {
@@ -62,7 +80,9 @@ impl World {
                 (0..world.replicas.len()).for_each(|replica| world.ask_for_lease(index, replica));
                 Ok(())
             });
-        (self.net).every(Node::Mirror(index), FETCH_EVERY, move |world| {
+        (self.net).every(Node::Mirror(index), TURN, move |world| {
+            world.mirrors[index].applied_in_turn = 0;
+            world.mirrors[index].apply_waiting(&world.setting)?;
             world.follow_source(index)
         });
     }
@@ -81,8 +101,11 @@ impl World {
             Node::Mirror(index),
             self.mirrors[index].machine.ask(self.net.now),
         );
-        self.net
-            .post(mirror, Node::Replica(replica), "", move |world| {
+        self.net.post(
+            mirror,
+            Node::Replica(replica),
+            Kind::Probe.bare(),
+            move |world| {
                 let it = &world.replicas[replica];
                 let lease = it
                     .permit
@@ -93,9 +116,10 @@ impl World {
                         time_left,
                         is_leaders: it.machine.is_leader(),
                     });
+                let message = Kind::Probe.sized(encode(&*it.tip.header).len());
                 world
                     .net
-                    .post(Node::Replica(replica), mirror, "", move |world| {
+                    .post(Node::Replica(replica), mirror, message, move |world| {
                         (world.mirrors[index].machine).handle_answer(
                             world.net.now,
                             replica as u32,
@@ -105,7 +129,31 @@ impl World {
                         Ok(())
                     });
                 Ok(())
-            });
+            },
+        );
+    }
+
+    pub(super) fn send_blocks(&mut self, index: usize) {
+        let (it, net, node) = (
+            &mut self.replicas[index],
+            &mut self.net,
+            Node::Replica(index),
+        );
+        let tip = it.height();
+        it.mirrored.retain(|link, &mut (mirror, ref mut next)| {
+            while *next <= tip && net.peer(*link, node).is_some() && net.has_room(*link, node) {
+                let block = self.oracle.block(*next).clone();
+                let entries = block.entries.iter().map(|it| it.entry.to_bytes().len());
+                let message =
+                    Kind::Block.sized(encode(&block.signed).len() + entries.sum::<usize>());
+                net.send(*link, node, message, move |world| {
+                    world.mirrors[mirror].unapplied.push_back(block);
+                    world.mirrors[mirror].apply_waiting(&world.setting)
+                });
+                *next += 1;
+            }
+            net.peer(*link, node).is_some()
+        });
     }
 
     fn follow_source(&mut self, index: usize) -> Result<()> {
@@ -113,27 +161,27 @@ impl World {
         let Some(source) = it.machine.poll_source(self.net.now)? else {
             return Ok(());
         };
-        let (replica, from) = (source as usize, it.copy.height() + 1);
-        self.net
-            .post(mirror, Node::Replica(replica), "", move |world| {
-                let heights = (from..=world.replicas[replica].height()).take(BLOCKS_PER_FETCH);
-                let blocks = Vec::from_iter(heights.map(|it| world.oracle.block(it).clone()));
-                world
-                    .net
-                    .post(Node::Replica(replica), mirror, "", move |world| {
-                        (blocks.into_iter())
-                            .try_for_each(|it| world.mirrors[index].take(it, &world.setting))
-                    });
-                Ok(())
-            });
-
-        if let Some((_, link)) = it.feed.take_if(|(followed, _)| *followed != source) {
-            self.net.hang_up(link, mirror);
+        let replica = source as usize;
+        for stream in [&mut it.blocks, &mut it.feed] {
+            let is_over = |&mut (followed, link): &mut _| {
+                followed != source || self.net.peer(link, mirror).is_none()
+            };
+            if let Some((_, link)) = stream.take_if(is_over) {
+                self.net.hang_up(link, mirror);
+            }
         }
-        if it
-            .feed
-            .is_none_or(|(_, link)| self.net.peer(link, mirror).is_none())
-        {
+        if it.blocks.is_none() {
+            it.unapplied.clear();
+            let link = (self.net).open(mirror, Node::Replica(replica), SILENCE, |_| Ok(()));
+            let from = it.copy.height() + 1;
+            self.net
+                .send(link, mirror, Kind::Block.bare(), move |world| {
+                    world.replicas[replica].mirrored.insert(link, (index, from));
+                    Ok(())
+                });
+            it.blocks = Some((source, link));
+        }
+        if it.feed.is_none() {
             let pass_on = move |world: &mut World, summary: pb::BlockSummary| {
                 let header = world
                     .setting

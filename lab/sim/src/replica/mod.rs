@@ -26,7 +26,7 @@ use tally_timing::HICCUP;
 
 pub use self::mirror::Mirror;
 use self::offers::Sink;
-pub use self::serving::{Heard, SILENCE};
+pub use self::serving::{Heard, SILENCE, number_of};
 use crate::network::{LinkId, Node};
 use crate::oracle::Oracle;
 use crate::setting::{Setting, Time, millis};
@@ -55,6 +55,8 @@ pub struct Replica {
     permit: Permit,
     feed: Feed,
     subscribers: BTreeMap<LinkId, serving::Subscriber>,
+    /// Each mirror that takes whole blocks, and the next that it is owed.
+    mirrored: BTreeMap<LinkId, (usize, u64)>,
     streams: BTreeMap<LinkId, Sink>,
     gatherers: BTreeMap<LinkId, peers::Gatherer>,
     /// From each peer, those that the machine cannot take yet.
@@ -103,6 +105,7 @@ impl Replica {
             permit: Permit::default(),
             feed: Feed::default(),
             subscribers: BTreeMap::new(),
+            mirrored: BTreeMap::new(),
             streams: BTreeMap::new(),
             gatherers: BTreeMap::new(),
             attestations: BTreeMap::new(),
@@ -204,6 +207,7 @@ impl World {
         }
         self.send_attestations(index);
         self.feed_subscribers(index);
+        self.send_blocks(index);
         let due = self.replicas[index].machine.poll_timeout();
         self.net.wake(Node::Replica(index), due);
         Ok(())

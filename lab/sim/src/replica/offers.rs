@@ -6,7 +6,7 @@ use tally_api::{Cause, Refusal};
 use tally_replica::machine::{Offer, Sender};
 
 use super::SILENCE;
-use crate::network::{LinkId, Node};
+use crate::network::{Kind, LinkId, Node};
 use crate::world::World;
 
 /// Where a stream's offers go.
@@ -19,7 +19,7 @@ pub enum Sink {
 
 impl World {
     pub fn open_stream(&mut self, from: Node, index: usize, link: LinkId) {
-        self.net.send(link, from, "opens a stream", move |world| {
+        self.net.send(link, from, Kind::Offer.bare(), move |world| {
             let (it, node) = (&mut world.replicas[index], Node::Replica(index));
             let sender = match from {
                 Node::Gateway(_) => Sender::Gateway,
@@ -36,11 +36,7 @@ impl World {
         let Some(Node::Replica(index)) = self.net.peer(link, from) else {
             return;
         };
-        let what = match offered.entries.len() {
-            0 => "",
-            _ => "offers a batch",
-        };
-        (self.net).send(link, from, what, move |it| {
+        (self.net).send(link, from, Kind::Offer.of(&offered), move |it| {
             it.read_offer(index, link, offered)
         });
     }
@@ -81,20 +77,21 @@ impl World {
         let Some(to) = self.net.peer(link, from) else {
             return;
         };
-        self.net.send(link, from, "", move |world| {
-            match to {
-                Node::Gateway(index) => world.granted(index, &grant),
-                Node::Replica(index) => {
-                    let is_its = |sink: &Sink| matches!(sink, Sink::Relay(it) if *it == link);
-                    let mut streams = world.replicas[index].streams.iter();
-                    if let Some((&stream, _)) = streams.find(|(_, sink)| is_its(sink)) {
-                        world.grant(to, stream, grant);
+        self.net
+            .send(link, from, Kind::Grant.of(&grant), move |world| {
+                match to {
+                    Node::Gateway(index) => world.granted(index, &grant),
+                    Node::Replica(index) => {
+                        let is_its = |sink: &Sink| matches!(sink, Sink::Relay(it) if *it == link);
+                        let mut streams = world.replicas[index].streams.iter();
+                        if let Some((&stream, _)) = streams.find(|(_, sink)| is_its(sink)) {
+                            world.grant(to, stream, grant);
+                        }
                     }
+                    _ => unreachable!("only gateways and replicas open streams"),
                 }
-                _ => unreachable!("only gateways and replicas open streams"),
-            }
-            Ok(())
-        });
+                Ok(())
+            });
     }
 
     /// Without a refusal, it is a link that has failed.
@@ -113,9 +110,12 @@ impl World {
         }
         let leader = refusal.and_then(|it| it.leader).map(|it| it as usize);
         match self.net.peer(link, node) {
-            Some(Node::Gateway(to)) => self.net.reply(link, node, "does not lead", move |world| {
-                world.offers_ended(to, leader)
-            }),
+            Some(Node::Gateway(to)) => {
+                self.net
+                    .reply(link, node, Kind::HangUp.bare(), move |world| {
+                        world.offers_ended(to, leader)
+                    })
+            }
             _ => self.net.hang_up(link, node),
         }
         Ok(())

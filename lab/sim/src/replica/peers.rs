@@ -7,7 +7,7 @@ use tally_replica::machine::{
 };
 
 use super::SILENCE;
-use crate::network::{LinkId, Node};
+use crate::network::{Kind, LinkId, Node};
 use crate::world::World;
 
 /// A peer, and the blocks whose attestations it is still to be sent.
@@ -24,16 +24,22 @@ impl World {
         };
         let link = self.net.open(node, peer_node, PROBE_TIMEOUT, hear(None));
         let request = self.replicas[index].machine.probe(peer);
-        self.net.send(link, node, "", move |world| {
-            for message in &request.missed {
-                let checked = Attestations::check(&world.setting.keyring().keys(), message)?;
-                (world.replicas[peer as usize].machine).handle_attestations(world.net.now, checked);
-            }
-            let date_ms = world.date_ms(peer as usize);
-            let answer = (world.replicas[peer as usize].machine).progress(world.net.now, date_ms);
-            world.net.reply(link, peer_node, "", hear(Some(answer)));
-            Ok(())
-        });
+        self.net
+            .send(link, node, Kind::Probe.of(&request), move |world| {
+                for message in &request.missed {
+                    let checked = Attestations::check(&world.setting.keyring().keys(), message)?;
+                    (world.replicas[peer as usize].machine)
+                        .handle_attestations(world.net.now, checked);
+                }
+                let date_ms = world.date_ms(peer as usize);
+                let answer =
+                    (world.replicas[peer as usize].machine).progress(world.net.now, date_ms);
+                let message = Kind::Probe.of(&answer);
+                world
+                    .net
+                    .reply(link, peer_node, message, hear(Some(answer)));
+                Ok(())
+            });
     }
 
     /// Gathers one peer's attestations, for good.
@@ -53,11 +59,12 @@ impl World {
         };
         let link = self.net.open(node, Node::Replica(peer), SILENCE, again);
         self.replicas[index].attestations.remove(&peer);
-        self.net.send(link, node, "", move |world| {
-            let heights = before + 1..before + 1 + ATTESTATIONS_PER_STREAM;
-            (world.replicas[peer].gatherers).insert(link, (index, heights));
-            Ok(())
-        });
+        self.net
+            .send(link, node, Kind::Attestation.bare(), move |world| {
+                let heights = before + 1..before + 1 + ATTESTATIONS_PER_STREAM;
+                (world.replicas[peer].gatherers).insert(link, (index, heights));
+                Ok(())
+            });
     }
 
     pub(super) fn send_attestations(&mut self, index: usize) {
@@ -73,7 +80,7 @@ impl World {
                     None => break,
                 };
                 heights.start += 1;
-                net.send(*link, node, "attests", move |world| {
+                net.send(*link, node, Kind::Attestation.of(&message), move |world| {
                     let it = &mut world.replicas[peer];
                     it.machine.handle_proved(world.net.now, message.tip);
                     if height > it.machine.attested() {

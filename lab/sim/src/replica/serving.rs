@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{FutureExt, StreamExt, stream::BoxStream};
-use tally_api::{BlockSummary, Call, Cause, Refusal, Request, Response, pb};
+use tally_api::{BlockSummary, Call, Cause, Refusal, ReplyBody, Request, Response, pb};
 use tally_gateway_machine::FIRST_MIRROR;
 use tally_protocol::AccountId;
 use tally_replica::{Answers, Failure, accounts_page};
 use tally_timing::HICCUP;
 
 use super::{Mirror, Replica};
-use crate::network::{Act, LinkId, Node};
+use crate::network::{Act, Kind, LinkId, Node};
 use crate::world::World;
 
 /// A link between servers ends after this long with no byte.
@@ -34,6 +34,15 @@ fn node_of(index: usize) -> Node {
     index
         .checked_sub(FIRST_MIRROR)
         .map_or(Node::Replica(index), Node::Mirror)
+}
+
+/// The reverse.
+pub fn number_of(node: Node) -> usize {
+    match node {
+        Node::Replica(index) => index,
+        Node::Mirror(index) => FIRST_MIRROR + index,
+        _ => unreachable!("only replicas and mirrors serve"),
+    }
 }
 
 fn server<'a>(
@@ -60,14 +69,14 @@ impl World {
         let link = (self.net).open(from, node_of(index), CALL_SILENCE, move |world| {
             lost(world, None)
         });
-        let what = if request.call == Call::TIP {
-            ""
-        } else {
-            "reads"
+        let kind = match request.call == Call::TIP {
+            true => Kind::Probe,
+            false => Kind::Read,
         };
-        self.net.send(link, from, what, move |world| {
-            world.answer(index, link, request, done, 3)
-        });
+        self.net
+            .send(link, from, kind.of_request(&request), move |world| {
+                world.answer(index, link, request, done, 3)
+            });
     }
 
     /// A read that needs a later block is tried a few times more.
@@ -108,8 +117,15 @@ impl World {
         if index >= FIRST_MIRROR && reply.is_ok() && request.call != Call::TIP {
             self.net.note(node, "reads that mirrors answered");
         }
+        let kind = match request.call == Call::TIP {
+            true => Kind::Probe,
+            false => Kind::Answer,
+        };
+        let body = (reply.clone()).map_or_else(ReplyBody::Refusal, ReplyBody::from);
         self.net
-            .reply(link, node, "", move |world| done(world, Some(reply)));
+            .reply(link, node, kind.of_reply(&body), move |world| {
+                done(world, Some(reply))
+            });
         Ok(())
     }
 
@@ -137,18 +153,19 @@ impl World {
     ) -> LinkId {
         let node = node_of(index);
         let link = self.net.open(from, node, SILENCE, if_lost);
-        self.net.send(link, from, "follows", move |world| {
-            let it = server(&mut world.replicas, &mut world.mirrors, index);
-            match it.feed.subscribe(request) {
-                Ok(summaries) if it.serves(world.net.now) => {
-                    let handle = Rc::new(handle);
-                    it.subscribers
-                        .insert(link, Subscriber { summaries, handle });
+        self.net
+            .send(link, from, Kind::Follow.of(&request), move |world| {
+                let it = server(&mut world.replicas, &mut world.mirrors, index);
+                match it.feed.subscribe(request) {
+                    Ok(summaries) if it.serves(world.net.now) => {
+                        let handle = Rc::new(handle);
+                        it.subscribers
+                            .insert(link, Subscriber { summaries, handle });
+                    }
+                    _ => world.net.hang_up(link, node),
                 }
-                _ => world.net.hang_up(link, node),
-            }
-            Ok(())
-        });
+                Ok(())
+            });
         link
     }
 
@@ -157,13 +174,17 @@ impl World {
         server(&mut self.replicas, &mut self.mirrors, index)
             .subscribers
             .retain(|link, it| {
-                while let Some(next) = it.summaries.next().now_or_never() {
+                while net.has_room(*link, node)
+                    && let Some(next) = it.summaries.next().now_or_never()
+                {
                     let (Some(Ok(summary)), Some(_)) = (next, net.peer(*link, node)) else {
                         net.hang_up(*link, node);
                         return false;
                     };
                     let handle = it.handle.clone();
-                    net.send(*link, node, "a block", move |world| handle(world, summary));
+                    net.send(*link, node, Kind::Feed.of(&summary), move |world| {
+                        handle(world, summary)
+                    });
                 }
                 true
             });
@@ -179,13 +200,18 @@ impl World {
         let node = node_of(index);
         let link = self.net.open(from, node, SILENCE, if_lost);
         self.net
-            .send(link, from, "wants the accounts", move |world| {
+            .send(link, from, Kind::Accounts.bare(), move |world| {
                 let it = server(&mut world.replicas, &mut world.mirrors, index);
-                let (page, _) = accounts_page(&it.tip.view, AccountId([0; 32]));
+                let (mut page, mut next) = accounts_page(&it.tip.view, AccountId([0; 32]));
+                while let Some((more, after)) = next.map(|from| accounts_page(&it.tip.view, from)) {
+                    (page.rows, next) = ([page.rows, more.rows].concat().into(), after);
+                }
                 match it.serves(world.net.now) {
                     true => world
                         .net
-                        .reply(link, node, "the accounts", |world| done(world, page)),
+                        .reply(link, node, Kind::Accounts.of(&page), |world| {
+                            done(world, page)
+                        }),
                     false => world.net.hang_up(link, node),
                 }
                 Ok(())

@@ -1,6 +1,10 @@
 //! Virtual time, the run's randomness, the machines' conditions, and the links between them.
 //!
-//! A message is the code that runs where it arrives.
+//! A message is the code that runs where it arrives, and says its kind and its size.
+
+mod capacity;
+mod message;
+mod station;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Arguments;
@@ -11,6 +15,8 @@ use anyhow::Result;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::capacity::{Capacity, Hardware, Stage};
+pub use self::message::{Kind, Message};
 use crate::setting::{Time, millis, pick};
 use crate::world::World;
 
@@ -75,6 +81,8 @@ struct Link {
     /// It ends once nothing has passed for this long.
     patience: Duration,
     last_clear: Time,
+    /// The kind of its first message. Links with the same ends and purpose share a connection.
+    purpose: Option<Kind>,
 }
 
 struct End {
@@ -90,7 +98,10 @@ pub struct Delivery {
     pub to: Node,
     life: u32,
     link: Option<LinkId>,
-    what: &'static str,
+    message: Message,
+    purpose: Kind,
+    /// What it has still to wait for at its receiver.
+    next: Option<Stage>,
     pub act: Box<dyn Act>,
 }
 
@@ -100,6 +111,12 @@ pub struct Network {
     pub fault_rates: FaultRates,
     pub has_regions: bool,
     pub machines: BTreeMap<Node, Machine>,
+    /// Of the machines that can be overloaded.
+    pub hardware: BTreeMap<Node, Hardware>,
+    /// How many real calls each simulated one stands for.
+    pub scale: usize,
+    /// When each stage that has a queue can go on.
+    turns: BTreeSet<(Time, Node, Stage)>,
     /// Nothing passes from the first to the second.
     pub cuts: BTreeSet<(Node, Node)>,
     /// How often each notable thing happened.
@@ -121,6 +138,9 @@ impl Network {
             fault_rates: FaultRates::default(),
             has_regions: false,
             machines: BTreeMap::new(),
+            hardware: BTreeMap::new(),
+            scale: 1,
+            turns: BTreeSet::new(),
             cuts: BTreeSet::new(),
             counts: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -152,7 +172,8 @@ impl Network {
     }
 
     pub fn after(&mut self, node: Node, delay: Duration, act: impl Act) {
-        self.schedule(self.now + delay, [node; 2], None, "", Box::new(act));
+        let delivery = self.delivery([node; 2], None, Kind::Local.bare(), Box::new(act));
+        self.schedule(self.now + delay, delivery);
     }
 
     pub fn every(
@@ -177,10 +198,9 @@ impl Network {
     }
 
     /// A message on no link, which may be lost or overtaken.
-    pub fn post(&mut self, from: Node, to: Node, what: &'static str, act: impl Act) {
+    pub fn post(&mut self, from: Node, to: Node, message: Message, act: impl Act) {
         if !self.cuts.contains(&(from, to)) {
-            let arrival = self.arrival(from, to);
-            self.schedule(arrival, [from, to], None, what, Box::new(act));
+            self.depart([from, to], None, message, Box::new(act));
         }
     }
 
@@ -200,6 +220,7 @@ impl Network {
                 ends,
                 patience,
                 last_clear,
+                purpose: None,
             },
         );
         self.if_lost(id, from, if_lost);
@@ -216,20 +237,15 @@ impl Network {
         }
     }
 
-    pub fn send(&mut self, link: LinkId, from: Node, what: &'static str, act: impl Act) {
-        let Some(to) = self.peer(link, from) else {
-            return;
-        };
-        let arrival = self.arrival(from, to);
-        let [_, other] = self.ends(link, from).expect("it has a peer");
-        other.last_arrival = other.last_arrival.max(arrival);
-        let arrival = other.last_arrival;
-        self.schedule(arrival, [from, to], Some(link), what, Box::new(act));
+    pub fn send(&mut self, link: LinkId, from: Node, message: Message, act: impl Act) {
+        if let Some(to) = self.peer(link, from) {
+            self.depart([from, to], Some(link), message, Box::new(act));
+        }
     }
 
     /// The last message on a link. Neither end counts it as lost once that has arrived.
-    pub fn reply(&mut self, link: LinkId, from: Node, what: &'static str, act: impl Act) {
-        self.send(link, from, what, move |world| {
+    pub fn reply(&mut self, link: LinkId, from: Node, message: Message, act: impl Act) {
+        self.send(link, from, message, move |world| {
             world.net.links.remove(&link);
             act(world)
         });
@@ -245,7 +261,7 @@ impl Network {
         if !other.is_open {
             self.links.remove(&link);
         }
-        self.send(link, node, "hangs up", move |world| {
+        self.send(link, node, Kind::HangUp.bare(), move |world| {
             let ends = world.net.links.remove(&link).map(|link| link.ends);
             let mut acts = ends.into_iter().flatten().filter_map(|end| end.if_lost);
             acts.try_for_each(|act| act(world))
@@ -299,16 +315,14 @@ impl Network {
 
     /// The next thing that happens by `time`. With none left, the clock moves to `time`.
     pub fn next_by(&mut self, time: Time) -> Option<Delivery> {
-        while let Some(first) = self.agenda.first_entry().filter(|it| it.key().0 <= time) {
-            let (key, delivery) = first.remove_entry();
+        while let Some((key, mut delivery)) = self.pop_by(time) {
             let Delivery {
                 from,
                 to,
                 link,
-                what,
+                message,
                 ..
             } = delivery;
-            self.now = self.now.max(key.0);
             let is_closed = link.is_some_and(|link| self.peer(link, to).is_none());
             let machine = &self.machines[&to];
             if machine.is_down || machine.life != delivery.life || is_closed {
@@ -320,14 +334,38 @@ impl Network {
                 self.held.insert(key, delivery);
                 continue;
             }
-            (self.now, from, to, what).hash(&mut self.trace);
-            if !what.is_empty() {
-                self.trace(format_args!("{from:?} to {to:?}: {what}"));
+            let passed = match delivery.next.take() {
+                Some(stage) => self.queue(stage, delivery),
+                None => Some(delivery),
+            };
+            let Some(delivery) = passed else {
+                continue;
+            };
+            (self.now, from, to, message.kind).hash(&mut self.trace);
+            if message.kind.is_traced() {
+                self.trace(format_args!("{from:?} to {to:?}: {:?}", message.kind));
             }
             return Some(delivery);
         }
         self.now = time;
         None
+    }
+
+    /// Moves the clock on to the agenda's first entry, and lets the queues go on meanwhile.
+    fn pop_by(&mut self, time: Time) -> Option<((Time, u64), Delivery)> {
+        loop {
+            let due = self.agenda.first_key_value().map(|(key, _)| key.0);
+            let due = due.map_or(time, |it| it.min(time));
+            let Some(&(at, node, stage)) = self.turns.first().filter(|it| it.0 <= due) else {
+                break;
+            };
+            self.turns.pop_first();
+            self.now = self.now.max(at);
+            self.serve(node, stage);
+        }
+        let first = self.agenda.first_entry().filter(|it| it.key().0 <= time)?;
+        self.now = self.now.max(first.key().0);
+        Some(first.remove_entry())
     }
 
     /// Counts something that shows what a run has covered.
@@ -354,7 +392,7 @@ impl Network {
         (own.node == node).then_some([own, other])
     }
 
-    fn arrival(&mut self, from: Node, to: Node) -> Time {
+    fn latency(&mut self, from: Node, to: Node) -> Duration {
         let FaultRates {
             stray, jitter_ms, ..
         } = self.fault_rates;
@@ -365,27 +403,55 @@ impl Network {
         };
         let slowness = self.machines[&from].link_delay + self.machines[&to].link_delay;
         let distance = crate::regions::one_way(from, to) * u32::from(self.has_regions);
-        self.now + millis(&mut self.rng, range) + slowness + distance
+        millis(&mut self.rng, range) + slowness + distance
     }
 
-    fn schedule(
+    fn delivery(
         &mut self,
-        at: Time,
         [from, to]: [Node; 2],
         link: Option<LinkId>,
-        what: &'static str,
+        message: Message,
         act: Box<dyn Act>,
-    ) {
-        self.serial += 1;
-        let life = self.machines[&to].life;
-        let delivery = Delivery {
+    ) -> Delivery {
+        let open = link.and_then(|it| self.links.get_mut(&it));
+        Delivery {
             from,
             to,
-            life,
+            life: self.machines[&to].life,
             link,
-            what,
+            message,
+            purpose: open.map_or(message.kind, |it| *it.purpose.get_or_insert(message.kind)),
+            next: None,
             act,
-        };
+        }
+    }
+
+    fn depart(
+        &mut self,
+        ends: [Node; 2],
+        link: Option<LinkId>,
+        message: Message,
+        act: Box<dyn Act>,
+    ) {
+        let delivery = self.delivery(ends, link, message, act);
+        if let Some(delivery) = self.queue(Stage::WayOut, delivery) {
+            self.travel(self.now, delivery);
+        }
+    }
+
+    /// It has left its sender at `left`.
+    fn travel(&mut self, left: Time, mut delivery: Delivery) {
+        let mut arrival = left + self.latency(delivery.from, delivery.to);
+        if let Some([_, other]) = delivery.link.and_then(|it| self.ends(it, delivery.from)) {
+            arrival = arrival.max(other.last_arrival);
+            other.last_arrival = arrival;
+        }
+        delivery.next = Some(Stage::WayIn);
+        self.schedule(arrival, delivery);
+    }
+
+    fn schedule(&mut self, at: Time, delivery: Delivery) {
+        self.serial += 1;
         self.agenda.insert((at, self.serial), delivery);
     }
 }
