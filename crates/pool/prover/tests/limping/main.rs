@@ -1,5 +1,6 @@
 //! Dispatchers that are slow but never dead, in a pool that is 85% busy.
 
+mod fleet;
 mod payrolls;
 mod promises;
 mod returns;

@@ -1,6 +1,6 @@
 //! The real routers, dispatchers and provers' slots in virtual time, on links that can be slow.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -114,12 +114,18 @@ pub struct World {
     /// One new job in so many has ten minutes to live, and its gateway's next is built on it.
     pub parent_every: Option<u64>,
     /// By gateway, the job that its next is built on.
-    childless: [Option<u64>; GATEWAYS],
+    childless: BTreeMap<usize, u64>,
     parents: BTreeMap<u64, u64>,
     /// Each job's last quote.
     ready_by: BTreeMap<u64, Time>,
     /// Gateways from this one on are silent, and the others get their jobs.
     pub live_gateways: usize,
+    /// Jobs come only to every so manyth gateway.
+    pub gateway_stride: usize,
+    /// Between gateways and dispatchers, and among dispatchers. Messages that leave together count once.
+    pub writes: u64,
+    /// One way.
+    pub between_zones: Duration,
     /// Proofs that were started.
     pub proofs: u64,
     pub checks: u64,
@@ -140,6 +146,7 @@ pub struct World {
     routers: Vec<Router>,
     /// The gateway and dispatcher of each open main lane. Its bulk lane has the next number.
     links: BTreeMap<u64, (usize, usize)>,
+    main_lanes: BTreeMap<(usize, usize), u64>,
     last_link: u64,
     provers: Vec<Slots>,
     killed: Vec<u64>,
@@ -164,7 +171,13 @@ impl World {
 
     /// Each prover links to the dispatchers that it would choose.
     pub fn in_cells(zones: usize, dispatchers: u32, provers: u64) -> Self {
+        Self::fleet(zones, GATEWAYS, dispatchers, provers)
+    }
+
+    pub fn fleet(zones: usize, gateways: usize, dispatchers: u32, provers: u64) -> Self {
         let mut world = Self::unlinked(zones, dispatchers, provers);
+        world.routers.resize_with(gateways, Router::default);
+        world.live_gateways = gateways;
         for at in 0..dispatchers as usize {
             for number in 0..provers as usize {
                 let is_near = world.is_near(at, number);
@@ -203,6 +216,9 @@ impl World {
             parents: BTreeMap::new(),
             ready_by: BTreeMap::new(),
             live_gateways: GATEWAYS,
+            gateway_stride: 1,
+            writes: 0,
+            between_zones: ZONE_ROUND_TRIP / 2,
             proofs: 0,
             checks: 0,
             slow_provers: 0,
@@ -216,6 +232,7 @@ impl World {
             network,
             routers: (0..GATEWAYS).map(|_| Router::default()).collect(),
             links: BTreeMap::new(),
+            main_lanes: BTreeMap::new(),
             last_link: FIRST_GATEWAY_LINK,
             provers: (0..provers).map(|seed| Slots::new(SLOTS, seed)).collect(),
             agenda: BTreeMap::new(),
@@ -225,7 +242,7 @@ impl World {
     }
 
     fn link_to(&mut self, at: usize) {
-        for gateway in 0..GATEWAYS {
+        for gateway in 0..self.routers.len() {
             self.plan(self.now + STEP, Happening::Connected(gateway, at));
         }
         for number in 0..self.provers.len() as u64 {
@@ -247,6 +264,7 @@ impl World {
             _ => true,
         });
         self.links.retain(|_, ends| ends.1 != at);
+        self.main_lanes.retain(|ends, _| ends.1 != at);
         (self.routers.iter_mut()).for_each(|it| it.handle_lost(self.now, at as u32));
         for number in 0..self.provers.len() as u64 {
             if !self.killed.contains(&number) {
@@ -260,16 +278,16 @@ impl World {
 
     /// The last gateway is killed, and no other has copies. After this long it takes up what it had promised.
     pub fn run_without_a_gateway(&mut self, time: Duration) {
-        let last = GATEWAYS - 1;
+        let last = self.routers.len() - 1;
         for at in 0..self.dispatchers.len() {
             if self.main_lane(last, at).is_some() {
                 self.close(last, at);
             }
         }
         (self.routers[last], self.live_gateways) = (Router::default(), last);
-        self.childless[last] = None;
+        self.childless.remove(&last);
         self.run(time);
-        self.live_gateways = GATEWAYS;
+        self.live_gateways = self.routers.len();
         (0..self.dispatchers.len()).for_each(|at| self.handle(Happening::Connected(last, at)));
         self.run(2 * link::TICK);
         for (id, Promise { gateway, deadline }) in self.promised.clone() {
@@ -469,12 +487,13 @@ impl World {
     }
 
     fn send_job(&mut self, id: u64, ticket: Bytes) {
-        let gateway = id as usize % self.live_gateways;
+        let gateway = id as usize * self.gateway_stride % self.live_gateways;
         let mut patience = self.patience;
-        if let Some(parent) = self.childless[gateway].take() {
+        if let Some(parent) = self.childless.remove(&gateway) {
             self.parents.insert(id, parent);
         } else if self.parent_every.is_some_and(|it| id.is_multiple_of(it)) {
-            (self.childless[gateway], patience) = (Some(id), Some(Duration::from_secs(600)));
+            self.childless.insert(gateway, id);
+            patience = Some(Duration::from_secs(600));
         }
         let mut fields = self.fields_of(id);
         if id >= FIRST_CLAIM {
@@ -585,6 +604,7 @@ impl World {
             Happening::Connected(gateway, at) => {
                 self.last_link += 2;
                 self.links.insert(self.last_link, (gateway, at));
+                self.main_lanes.insert((gateway, at), self.last_link);
                 (0..2).for_each(|lane| {
                     self.send_to_dispatcher(at, self.last_link + lane, ToDispatcher::Joined)
                 });
@@ -626,9 +646,11 @@ impl World {
         if is_tick {
             machine.handle_tick(now);
         }
+        let mut written = BTreeSet::new();
         for output in machine.drain(now).collect::<Vec<_>>() {
             match output {
                 machine::Output::ToGateway(link, message) => {
+                    self.writes += u64::from(written.insert(link));
                     let arrival = self.cross(at, 1, link, message.encoded_len());
                     self.plan(arrival, Happening::AtGateway(at, link, message));
                 }
@@ -644,6 +666,7 @@ impl World {
     }
 
     fn drain_router(&mut self, gateway: usize) {
+        let mut written = BTreeSet::new();
         while let Some(output) = self.routers[gateway].poll_output() {
             match output {
                 link::Output::Send {
@@ -659,6 +682,7 @@ impl World {
                         let is_far = !self.is_near(gateway, dispatcher as usize);
                         self.crossings[0] += u64::from(is_job && is_far);
                         let link = link + u64::from(lane == Lane::Bulk);
+                        self.writes += u64::from(written.insert(link));
                         self.send_to_dispatcher(
                             dispatcher as usize,
                             link,
@@ -746,12 +770,11 @@ impl World {
     }
 
     fn main_lane(&self, gateway: usize, at: usize) -> Option<u64> {
-        let mut links = self.links.iter();
-        links.find_map(|(link, ends)| (*ends == (gateway, at)).then_some(*link))
+        self.main_lanes.get(&(gateway, at)).copied()
     }
 
     fn close(&mut self, gateway: usize, at: usize) {
-        let link = self.main_lane(gateway, at).expect("it is open");
+        let link = (self.main_lanes.remove(&(gateway, at))).expect("it is open");
         self.links.remove(&link);
         (0..2).for_each(|lane| self.send_to_dispatcher(at, link + lane, ToDispatcher::Closed));
     }
@@ -773,7 +796,7 @@ impl World {
             .get(&(link & !1))
             .map_or(link as usize, |it| it.0);
         let is_far = self.zones > 0 && !self.is_near(at, peer);
-        let between_zones = ZONE_ROUND_TRIP / 2 * u32::from(is_far)
+        let between_zones = self.between_zones * u32::from(is_far)
             + 100 * STEP * u32::from(link < self.distant_provers);
         let dispatcher = &mut self.dispatchers[at];
         let is_strained = dispatcher.fault == Fault::Strained
