@@ -1,5 +1,8 @@
 //! Joins the gateways' routers, the dispatchers and the provers' slots with links.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,6 +24,13 @@ use tally_timing::PROOF;
 use crate::network::{Act, Kind, LinkId, Network, Node};
 use crate::setting::{DISPATCHERS, Setting, millis, pick};
 use crate::world::World;
+
+/// What a dispatcher has last told the others, and its link to each.
+#[derive(Default)]
+struct News {
+    status: wire::Status,
+    links: BTreeMap<usize, LinkId>,
+}
 
 pub struct Prover {
     pub key: PublicKey,
@@ -158,11 +168,44 @@ impl World {
     }
 
     pub fn start_dispatcher(&mut self, index: usize) {
+        let news = Rc::new(RefCell::new(News::default()));
+        for to in (0..self.setting.dispatchers).filter(|it| *it != index) {
+            self.dial_as_dispatcher(index, to, news.clone());
+        }
         self.net.every(Node::Dispatcher(index), TICK, move |world| {
             world.dispatchers[index].handle_tick(world.net.now);
+            if let Some(status) = world.dispatchers[index].poll_news(world.net.now) {
+                news.borrow_mut().status = status;
+                for (&to, &link) in &news.borrow().links {
+                    world.tell_news(index, to, link, status);
+                }
+            }
             Ok(())
         });
         (0..self.replicas.len()).for_each(|replica| self.follow_headers(index, replica));
+    }
+
+    fn dial_as_dispatcher(&mut self, index: usize, to: usize, news: Rc<RefCell<News>>) {
+        let node = Node::Dispatcher(index);
+        self.redial(node, move |world| {
+            let again = news.clone();
+            let link = (world.net).open(node, Node::Dispatcher(to), SILENCE, move |world| {
+                world.dial_as_dispatcher(index, to, again);
+                Ok(())
+            });
+            news.borrow_mut().links.insert(to, link);
+            world.tell_news(index, to, link, news.borrow().status);
+            Ok(())
+        });
+    }
+
+    fn tell_news(&mut self, index: usize, to: usize, link: LinkId, status: wire::Status) {
+        let (node, message) = (Node::Dispatcher(index), Kind::Probe.of(&status));
+        self.net.send(link, node, message, move |world| {
+            world.close_if_lost(to, link);
+            world.dispatchers[to].handle_news(2 * link, index as u32, status);
+            Ok(())
+        });
     }
 
     fn follow_headers(&mut self, index: usize, replica: usize) {

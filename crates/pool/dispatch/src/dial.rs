@@ -61,15 +61,6 @@ impl Directory {
         );
         Ok(())
     }
-
-    /// The receiver gets each dispatcher once: those listed here, then those that are heard of.
-    pub fn discover(&self) -> (Discovery, UnboundedReceiver<Address>) {
-        let (found, addresses) = unbounded_channel();
-        let known = Mutex::new([false; MAX_DISPATCHERS as usize]);
-        let discovery = Discovery { known, found };
-        (self.dispatchers.iter()).for_each(|it| discovery.hear_of(it.clone()));
-        (discovery, addresses)
-    }
 }
 
 pub struct Discovery {
@@ -78,6 +69,15 @@ pub struct Discovery {
 }
 
 impl Discovery {
+    /// The receiver gets each dispatcher once: those that are `listed`, then those that are heard of.
+    pub fn of(listed: &[Address]) -> (Self, UnboundedReceiver<Address>) {
+        let (found, addresses) = unbounded_channel();
+        let known = Mutex::new([false; MAX_DISPATCHERS as usize]);
+        let discovery = Self { known, found };
+        listed.iter().for_each(|it| discovery.hear_of(it.clone()));
+        (discovery, addresses)
+    }
+
     pub fn hear_of(&self, address: Address) {
         if let Some(known @ false) = self.known.lock().get_mut(address.dispatcher as usize) {
             *known = true;

@@ -26,9 +26,19 @@ pub const SILENCE: Duration = SLOWEST_ANSWER.saturating_mul(7).checked_div(4).un
 /// A full socket's buffer takes long to drain far enough for another write.
 const LONGEST_BLOCKAGE: Duration = SILENCE.saturating_mul(8);
 const BEAT: Duration = SILENCE.checked_div(4).unwrap();
+/// On an idle link the caller beats once in so many, and a silence may be this many times as long.
+const IDLE_BEATS: u32 = 12;
 const BEAT_GROUPS: u32 = 25;
 /// The most that one link reads or writes before the others get a turn.
 const TURN_BYTES: usize = 128 << 10;
+
+/// Which end of a link this is.
+#[derive(Clone, Copy)]
+pub enum Side {
+    Caller,
+    /// While the link is idle it only answers, so it keeps whatever pace the caller needs.
+    Callee,
+}
 
 /// Sends what comes from `outbox` and gives `handle` what arrives, until either side ends. It
 /// returns `Ok` once `outbox` is closed and all of it is written.
@@ -42,14 +52,37 @@ pub async fn exchange<In: Message + Default, Out: Message>(
     exchange_patiently(stream, outbox, handle, SILENCE, |_| {}).await
 }
 
-/// The same, but it ends only after a silence of `patience`. `is_present` is told when the peer has
-/// been silent for [`SILENCE`], and when it speaks again, before what it says is handled.
+/// The same, but the link is almost silent while `is_idle`, and its peer's loss is then found late.
+pub async fn exchange_quietly<In: Message + Default, Out: Message>(
+    stream: impl AsyncRead + AsyncWrite,
+    outbox: &mut UnboundedReceiver<Out>,
+    handle: impl FnMut(&mut Vec<In>) -> Result<()>,
+    side: Side,
+    mut is_idle: impl FnMut() -> bool,
+) -> Result<()> {
+    let idle_as = || is_idle().then_some(side);
+    run(stream, outbox, handle, SILENCE, |_| {}, idle_as).await
+}
+
+/// As [`exchange`], but it ends only after a silence of `patience`. `is_present` is told when the peer
+/// has been silent for [`SILENCE`], and when it speaks again, before what it says is handled.
 pub async fn exchange_patiently<In: Message + Default, Out: Message>(
+    stream: impl AsyncRead + AsyncWrite,
+    outbox: &mut UnboundedReceiver<Out>,
+    handle: impl FnMut(&mut Vec<In>) -> Result<()>,
+    patience: Duration,
+    is_present: impl FnMut(bool),
+) -> Result<()> {
+    run(stream, outbox, handle, patience, is_present, || None).await
+}
+
+async fn run<In: Message + Default, Out: Message>(
     stream: impl AsyncRead + AsyncWrite,
     outbox: &mut UnboundedReceiver<Out>,
     mut handle: impl FnMut(&mut Vec<In>) -> Result<()>,
     patience: Duration,
     mut is_present: impl FnMut(bool),
+    mut idle_as: impl FnMut() -> Option<Side>,
 ) -> Result<()> {
     let stream = pin!(stream);
     let mut frames = Frames {
@@ -57,7 +90,9 @@ pub async fn exchange_patiently<In: Message + Default, Out: Message>(
             .max_frame_length(tally_api::MAX_MESSAGE_BYTES)
             .new_framed(stream),
         is_flushed: true,
-        wrote: false,
+        beats_since_write: 1,
+        owes_answer: false,
+        was_idle: false,
         silence: Silence::default(),
         blockage: Silence::default(),
     };
@@ -76,7 +111,7 @@ pub async fn exchange_patiently<In: Message + Default, Out: Message>(
         }
         reading?;
         while beats.poll_tick(cx).is_ready() {
-            if frames.beat(patience)? >= SILENCE && std::mem::take(&mut was_present) {
+            if frames.beat(patience, idle_as())? >= SILENCE && std::mem::take(&mut was_present) {
                 is_present(false);
             }
         }
@@ -97,8 +132,10 @@ fn first_beat() -> Instant {
 struct Frames<S> {
     framed: Framed<S, LengthDelimitedCodec>,
     is_flushed: bool,
-    /// Since the last beat.
-    wrote: bool,
+    beats_since_write: u32,
+    /// Bytes have arrived since the last write.
+    owes_answer: bool,
+    was_idle: bool,
     silence: Silence,
     /// For how long the peer has taken no byte that was waiting for it.
     blockage: Silence,
@@ -122,6 +159,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Frames<S> {
         }
         if taken > 0 || self.framed.read_buffer().len() != held {
             self.silence.end();
+            self.owes_answer = true;
         }
         if taken >= TURN_BYTES {
             cx.waker().wake_by_ref();
@@ -130,15 +168,25 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Frames<S> {
     }
 
     /// Returns the longest that the peer may have been silent.
-    fn beat(&mut self, patience: Duration) -> Result<Duration> {
+    fn beat(&mut self, patience: Duration, idle_as: Option<Side>) -> Result<Duration> {
+        let is_idle = idle_as.is_some();
+        if std::mem::replace(&mut self.was_idle, is_idle) && !is_idle {
+            self.silence.end();
+        }
         let silence = self.silence.check(BEAT) + BEAT;
+        let patience = patience * if is_idle { IDLE_BEATS } else { 1 };
         ensure!(silence < patience, "it has gone silent");
         let is_read = self.is_flushed || self.blockage.check(BEAT) < LONGEST_BLOCKAGE;
         ensure!(is_read, "it has stopped reading");
-        if !self.wrote {
+        let is_due = match idle_as {
+            None => self.beats_since_write > 0,
+            Some(Side::Caller) => self.beats_since_write >= IDLE_BEATS,
+            Some(Side::Callee) => self.beats_since_write > 0 && self.owes_answer,
+        };
+        if is_due {
             self.put(&());
         }
-        self.wrote = false;
+        self.beats_since_write += 1;
         Ok(silence)
     }
 
@@ -147,7 +195,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Frames<S> {
         let buffer = self.framed.write_buffer_mut();
         buffer.put_u32_le(message.encoded_len() as u32);
         message.encode_raw(buffer);
-        (self.wrote, self.is_flushed) = (true, false);
+        (self.beats_since_write, self.owes_answer, self.is_flushed) = (0, false, false);
     }
 
     fn poll_write<Out: Message>(
@@ -184,8 +232,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Frames<S> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
     use tokio::sync::mpsc::unbounded_channel;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -197,6 +246,32 @@ mod tests {
         assert!(link.now_or_never().is_none());
         let written = far.read_to_end(&mut Vec::new()).await.unwrap();
         assert_eq!(written, 1000 * size_of::<u32>());
+    }
+
+    async fn quietly(stream: DuplexStream, side: Side, is_idle: impl FnMut() -> bool) {
+        let (_open, mut outbox) = unbounded_channel::<()>();
+        _ = exchange_quietly(stream, &mut outbox, |_: &mut Vec<()>| Ok(()), side, is_idle).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_lasts_whichever_end_takes_it_for_idle_if_the_caller_knows_of_any_work() {
+        for [caller, callee] in [[true, true], [false, true], [false, false]] {
+            let (near, far) = duplex(TURN_BYTES);
+            tokio::select! {
+                () = quietly(near, Side::Caller, || caller) => panic!("the caller left"),
+                () = quietly(far, Side::Callee, || callee) => panic!("the callee left"),
+                () = sleep(100 * SILENCE) => {}
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_link_is_almost_silent_and_finds_a_loss_as_soon_as_usual_once_it_has_work() {
+        let ((near, mut far), work_from) = (duplex(TURN_BYTES), Instant::now() + 8 * SILENCE);
+        quietly(near, Side::Caller, || Instant::now() < work_from).await;
+        assert!((SILENCE / 2..=SILENCE + BEAT).contains(&work_from.elapsed()));
+        let beats = far.read_to_end(&mut Vec::new()).await.unwrap() / size_of::<u32>();
+        assert!(beats <= 2 + 4, "{beats}");
     }
 
     #[tokio::test]

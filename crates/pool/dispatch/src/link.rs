@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::dial::{Dialer, Directory, Discovery, Redial};
-use crate::frames::exchange;
+use crate::frames::{Side, exchange_quietly};
 
 /// It ends with the last of its clones.
 #[derive(Clone)]
@@ -59,7 +59,7 @@ impl PoolLink {
         deliver: impl FnMut(Vec<Event>) + Send + 'static,
     ) -> Result<Self> {
         directory.check()?;
-        let (discovery, addresses) = directory.discover();
+        let (discovery, addresses) = Discovery::of(&directory.dispatchers);
         let shared = Arc::new(Shared {
             started: Instant::now(),
             directory,
@@ -179,10 +179,14 @@ async fn connect(shared: &Shared, dialer: &Dialer, to: &Address) -> Result<()> {
         });
         Ok(())
     };
+    let serve = async |stream, outbox, lane| {
+        let is_idle = || shared.state.lock().router.is_idle(dispatcher, lane);
+        exchange_quietly(stream, outbox, handle, Side::Caller, is_idle).await
+    };
     tokio::select! {
         biased;
         () = reset.cancelled() => Ok(()),
-        ended = exchange(main, &mut for_main, handle) => ended,
-        ended = exchange(bulk, &mut for_bulk, handle) => ended,
+        ended = serve(main, &mut for_main, Lane::Main) => ended,
+        ended = serve(bulk, &mut for_bulk, Lane::Bulk) => ended,
     }
 }

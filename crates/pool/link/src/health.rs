@@ -1,9 +1,11 @@
 //! Which dispatchers a gateway uses.
 //!
-//! Every dispatcher is pinged in the same round, behind the jobs on its link, so a ping shows both
+//! Every dispatcher that is not in reserve is pinged in the same round, behind the jobs on its link, so a ping shows both
 //! delay and a lack of throughput. It is late only beside another dispatcher's ping of that round:
 //! when all are slow, or the gateway itself stood still, nobody is left. The usual distance to another
 //! zone does not count.
+
+mod attention;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -89,9 +91,13 @@ pub(crate) struct Dispatcher {
     /// Its last word on the present connection.
     pub status: Option<Status>,
     /// It is in the gateway's zone.
-    pub is_near: bool,
+    is_near: bool,
     distance: Distance,
     is_connected: bool,
+    /// It is not pinged, and is taken to be as well as it was.
+    is_in_reserve: bool,
+    /// This gateway's jobs there.
+    jobs: usize,
     phase: Phase,
     health: Health<Time>,
     silence: Silence,
@@ -112,8 +118,13 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn is_on_trial(&self) -> bool {
+    fn is_on_trial(&self) -> bool {
         matches!(self.phase, Phase::OnTrial { .. })
+    }
+
+    /// Answers come in order.
+    fn owes_answer(&self) -> bool {
+        self.rounds.back().is_some_and(|it| it.took.is_none())
     }
 
     fn has_short_queue(&self) -> bool {
@@ -220,8 +231,9 @@ impl Dispatcher {
 pub(crate) struct Dispatchers {
     all: BTreeMap<u32, Dispatcher>,
     /// The newest block that the gateway knows.
-    pub tip: u64,
+    tip: u64,
     round: u64,
+    attention: attention::Attention,
     pub strain: Strain,
 }
 
@@ -235,7 +247,7 @@ impl Dispatchers {
         self.in_use_where(|_| true)
     }
 
-    pub fn in_use_where(
+    fn in_use_where(
         &self,
         select: fn(&Dispatcher) -> bool,
     ) -> impl Iterator<Item = (u32, &Status)> + Clone {
@@ -244,7 +256,11 @@ impl Dispatchers {
             .filter_map(|(index, it)| Some((*index, it.status.as_ref()?)))
     }
 
-    pub fn is_in_use(&self, index: u32) -> bool {
+    pub fn is_on_trial(&self, index: u32) -> bool {
+        self.all[&index].is_on_trial()
+    }
+
+    fn is_in_use(&self, index: u32) -> bool {
         (self.all.get(&index)).is_some_and(|it| it.is_in_use(self.tip))
     }
 
@@ -253,6 +269,15 @@ impl Dispatchers {
         let own = f64::from(WHOLE_SHARE) / self.in_use().count() as f64;
         let share = |it: &Status| f64::from(slots(it)) * own / own.max(it.demand as f64);
         self.in_use().map(|(_, it)| share(it)).sum()
+    }
+
+    pub fn count_move(&mut self, from: Option<u32>, to: Option<u32>) {
+        from.map(|index| self.all.entry(index).and_modify(|it| it.jobs -= 1));
+        to.map(|index| self.all.entry(index).and_modify(|it| it.jobs += 1));
+    }
+
+    pub fn jobs_at(&self, index: u32) -> usize {
+        self.all.get(&index).map_or(0, |it| it.jobs)
     }
 
     pub fn count_sent(&mut self, index: u32, bytes: usize) {
@@ -264,8 +289,7 @@ impl Dispatchers {
     }
 
     fn delays(&self) -> impl Iterator<Item = Duration> {
-        let in_use = self.all.values().filter(|it| it.is_in_use(self.tip));
-        in_use.map(Dispatcher::delay)
+        self.watched().map(|(_, it)| it.delay())
     }
 
     /// How many of the accounts it should get: as many as it has slots, and fewer while it is later
@@ -289,6 +313,8 @@ impl Dispatchers {
             is_near,
             distance: Distance::default(),
             is_connected: true,
+            is_in_reserve: false,
+            jobs: 0,
             phase: Phase::InUse { since: now },
             health: Health::default(),
             silence: Silence::default(),
@@ -308,7 +334,7 @@ impl Dispatchers {
         if let Some(it) = self.all.get_mut(&index) {
             (it.status, it.is_connected, it.phase) = (None, false, Phase::Resting);
             it.rounds.clear();
-            it.last_took = Duration::ZERO;
+            (it.last_took, it.is_in_reserve) = (Duration::ZERO, false);
         }
         self.keep_one_in_use(now);
     }
@@ -319,7 +345,7 @@ impl Dispatchers {
         };
         it.silence.end();
         (it.status, it.is_silent) = (Some(status), false);
-        if let Some(number) = status.round {
+        if let Some(number) = status.round.filter(|_| !it.is_in_reserve) {
             // A job crosses the link to a prover as well.
             let onward = Duration::from_micros(status.prover_delay_us);
             it.last_took = match it.rounds.iter_mut().rev().find(|it| it.number == number) {
@@ -345,6 +371,9 @@ impl Dispatchers {
         let least_delay = self.delays().min().unwrap_or_default();
         for it in self.all.values_mut() {
             it.extra_delay = it.delay().saturating_sub(least_delay + HICCUP);
+            if !it.owes_answer() {
+                it.silence.end();
+            }
             it.silence.check(TICK);
             if it.is_clogged(now) {
                 it.overloaded_until = now + RETRY_PAUSE;
@@ -422,10 +451,11 @@ impl Dispatchers {
         (is_late || round.took.is_some()).then_some((round.number, is_late))
     }
 
-    /// Notes that every connected dispatcher is pinged now, and returns the round's number.
-    pub fn start_round(&mut self, now: Time) -> u64 {
+    /// Notes that every connected dispatcher is pinged now, unless it is in reserve.
+    fn start_round(&mut self, now: Time) -> u64 {
         self.round += 1;
-        for it in self.all.values_mut().filter(|it| it.is_connected) {
+        let connected = self.all.values_mut().filter(|it| it.is_connected);
+        for it in connected.filter(|it| !it.is_in_reserve) {
             if it.rounds.len() == ROUNDS {
                 it.rounds.pop_front();
             }
@@ -439,9 +469,15 @@ impl Dispatchers {
         self.round
     }
 
+    /// Those in use that are pinged.
+    fn watched(&self) -> impl Iterator<Item = (u32, &Dispatcher)> + Clone {
+        let all = self.all.iter().map(|(index, it)| (*index, it));
+        all.filter(|(_, it)| it.is_in_use(self.tip) && !it.is_in_reserve)
+    }
+
     fn peers(&self, index: u32) -> impl Iterator<Item = &Dispatcher> + Clone {
-        let others = self.all.iter().filter(move |(other, _)| **other != index);
-        others.map(|(_, it)| it).filter(|it| it.is_in_use(self.tip))
+        let others = self.watched().filter(move |(other, _)| *other != index);
+        others.map(|(_, it)| it)
     }
 
     /// A slow dispatcher is better than none.

@@ -57,7 +57,8 @@ impl Recalls {
             let takes_all = (queue.left_out_since)
                 .is_some_and(|since| status.queued <= slots || now >= since + WAIT_FOR_PROVERS);
             let limit = (!takes_all).then_some(free.min(share.saturating_sub(self.asked.0)));
-            if queue.is_news && status.queued > 0 && limit != Some(0) {
+            let may_have_some = status.queued > 0 && dispatchers.jobs_at(dispatcher) > 0;
+            if queue.is_news && may_have_some && limit != Some(0) {
                 queue.is_news = false;
                 self.asked.0 += status.queued.min(limit.unwrap_or(0).into()) as u32;
                 recalls.push((dispatcher, Recall { limit }));

@@ -15,16 +15,13 @@ use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
 use crate::needs::{self, LineNeed, Needs};
 use crate::recalls::Recalls;
 use crate::voids::Voids;
-use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
+use crate::wire::{self, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
     Cause, Command, Event, Job, JobId, Maker, Outlook, Reference, Refusal, Start, Time, route,
 };
 
 /// A job of more bytes would hold up those behind it for a noticeable time.
 const LARGE_JOB_BYTES: usize = 32 << 10;
-/// Jobs leave their zone before this part of its slots is taken. All gateways there count on the
-/// same free slots until their next news, and a job that has to queue costs a check.
-const ZONE_RESERVE: u32 = 32;
 /// A job that queues away from its account's dispatcher may be proved twice, so it must gain this much.
 const WORTH_LEAVING_HOME: Duration = PROOF.saturating_mul(3);
 const MAX_PADDING_BYTES: usize = 1 << 20;
@@ -129,7 +126,7 @@ impl Router {
             Command::BadProof(Maker { dispatcher, prover }) => {
                 self.send(dispatcher, Lane::Main, Sent::BadProof(prover));
             }
-            Command::Tip { height } => self.dispatchers.tip = height,
+            Command::Tip { height } => self.dispatchers.handle_tip(now, height),
         }
     }
 
@@ -251,6 +248,12 @@ impl Router {
         }
     }
 
+    /// Whether nothing waits on this lane, and its loss need not be found soon.
+    pub fn is_idle(&self, dispatcher: u32, lane: Lane) -> bool {
+        self.dispatchers.jobs_at(dispatcher) == 0
+            && (lane == Lane::Bulk || self.dispatchers.is_in_reserve(dispatcher))
+    }
+
     fn is_at(&self, id: JobId, dispatcher: u32) -> bool {
         (self.jobs.get(&id)).is_some_and(|it| it.is_at(dispatcher))
     }
@@ -274,9 +277,7 @@ impl Router {
     /// wait it is the account's own, so that its copies and rivals meet whichever gateway has them.
     fn choose(&self, account: u64) -> Option<u32> {
         let weigh = |(at, it)| (at, self.dispatchers.weight(at, it));
-        let near = self.dispatchers.in_use_where(|it| it.is_near);
-        let near = near.filter(|(_, it)| it.free_slots > it.slots / ZONE_RESERVE);
-        if let Some(near) = route::choose(account, near.map(weigh)) {
+        if let Some(near) = route::choose(account, self.dispatchers.near_with_room().map(weigh)) {
             return Some(near);
         }
         let in_use = self.dispatchers.in_use();
@@ -333,7 +334,7 @@ impl Router {
         };
         let Some(dispatcher) = chosen.or_else(|| self.choose(route::account_digest(&account)))
         else {
-            self.jobs.entry(id).and_modify(|it| it.at = None);
+            self.set_place(id, None);
             self.unplaced.insert(id);
             return;
         };
@@ -352,7 +353,8 @@ impl Router {
             true => Lane::Bulk,
             false => Lane::Main,
         };
-        (tracked.at, tracked.was_sent) = (Some((dispatcher, lane)), true);
+        tracked.was_sent = true;
+        self.set_place(id, Some((dispatcher, lane)));
         if lane == Lane::Main {
             self.dispatchers.count_sent(dispatcher, bytes);
             self.bytes_this_round += if prove.moved { 0 } else { bytes };
@@ -371,6 +373,13 @@ impl Router {
         }
         if let Some((since, waited)) = lifted {
             self.lift(now, id, waited + (now - since));
+        }
+    }
+
+    fn set_place(&mut self, id: JobId, at: Option<(u32, Lane)>) {
+        if let Some(tracked) = self.jobs.get_mut(&id) {
+            let before = std::mem::replace(&mut tracked.at, at);
+            (self.dispatchers).count_move(before.map(|it| it.0), at.map(|it| it.0));
         }
     }
 
@@ -445,34 +454,15 @@ impl Router {
     fn ping(&mut self, now: Time) {
         let sent = std::mem::take(&mut self.bytes_this_round);
         self.bytes_a_round = (7 * self.bytes_a_round + sent) / 8;
-        let round = self.dispatchers.start_round(now);
-        let in_use = self.dispatchers.in_use();
-        let count = in_use.clone().count();
-        let trial_bytes = (self.bytes_a_round / (count + 1)).min(MAX_PADDING_BYTES);
-        for (dispatcher, it) in self.dispatchers.connected() {
-            let others = in_use.clone().filter(|(other, _)| *other != dispatcher);
-            let others = others.map(|(dispatcher, it)| wire::Demand {
-                dispatcher,
-                demand: it.demand,
-                wait_us: it.wait_us,
-                slots: it.slots,
-                need: it.need,
-            });
-            let ping = wire::Ping {
-                round,
-                sent_us: now.as_micros() as u64,
-                share: match self.dispatchers.is_in_use(dispatcher) {
-                    true => WHOLE_SHARE / count as u32,
-                    false => 0,
-                },
-                others: others.collect(),
-                padding: vec![0; if it.is_on_trial() { trial_bytes } else { 0 }].into(),
-            };
-            self.outputs.push_back(Output::Send {
-                dispatcher,
-                lane: Lane::Main,
-                message: Sent::Ping(ping).into(),
-            });
+        let count = self.dispatchers.in_use().count();
+        let in_reserve =
+            (self.dispatchers.in_use()).filter(|it| self.dispatchers.is_in_reserve(it.0));
+        let trial_bytes = self.bytes_a_round / (count - in_reserve.count() + 1);
+        for (dispatcher, mut ping) in self.dispatchers.pings(now) {
+            if self.dispatchers.is_on_trial(dispatcher) {
+                ping.padding = vec![0; trial_bytes.min(MAX_PADDING_BYTES)].into();
+            }
+            self.send(dispatcher, Lane::Main, Sent::Ping(ping));
         }
     }
 
@@ -494,6 +484,7 @@ impl Router {
 
     fn forget(&mut self, id: JobId) -> Option<Tracked> {
         self.unplaced.remove(&id);
+        self.set_place(id, None);
         (self.jobs.remove(&id)).inspect(|it| self.voids.remove(&it.job))
     }
 

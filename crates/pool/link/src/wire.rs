@@ -7,6 +7,11 @@ pub const WHOLE_SHARE: u32 = 1_000_000;
 /// Dispatchers are numbered below this.
 pub const MAX_DISPATCHERS: u32 = 64;
 
+/// The set that holds only this dispatcher.
+pub fn bit(dispatcher: u32) -> u64 {
+    1u64.checked_shl(dispatcher).unwrap_or(0)
+}
+
 impl Sealed {
     pub fn bytes(&self) -> usize {
         self.intent.len() + self.witness.len()

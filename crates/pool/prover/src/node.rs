@@ -150,7 +150,7 @@ pub(crate) async fn run(
     drain: CancellationToken,
 ) {
     let (number, directory) = (number_of(&name), &setup.directory);
-    let (discovery, mut addresses) = directory.discover();
+    let (discovery, mut addresses) = Discovery::of(&directory.dispatchers);
     let mut slots = Slots::new(setup.slots, number);
     let mut known = BTreeMap::new();
     while let Ok(to) = addresses.try_recv() {

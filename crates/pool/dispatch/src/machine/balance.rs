@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_pool_link::wire::to_prover;
+use tally_pool_link::wire::{Status, to_prover};
 use tally_timing::{HICCUP, RETRY_PAUSE};
 
 use super::{Class, Dispatcher, LinkId, Time, provers::Prover};
@@ -18,7 +18,7 @@ use super::{Class, Dispatcher, LinkId, Time, provers::Prover};
 /// Time for those who were called to say so.
 const CALL_TIME: Duration = HICCUP.saturating_mul(2);
 /// Every promise has more time to spare than a shorter queue could lose.
-const LONG_QUEUE: Duration = RETRY_PAUSE;
+pub(super) const LONG_QUEUE: Duration = RETRY_PAUSE;
 /// The gateways that were out of reach together with a prover have dialled again within this long.
 const REDIAL_TIME: Duration = RETRY_PAUSE;
 /// A gateway that starts has dialled sooner.
@@ -87,11 +87,10 @@ impl Dispatcher {
         };
         let ours = self.provers.all().values().filter(is_ours);
         let mut slots: u32 = ours.map(|it| it.size).sum();
-        let mut waits = BTreeMap::<u32, Duration>::new();
-        for other in self.fresh_pings(now).flat_map(|it| &it.others) {
-            let wait = waits.entry(other.dispatcher).or_default();
-            *wait = Duration::from_micros(other.wait_us).max(*wait);
-        }
+        let wait = |(index, status): (u32, Option<&Status>)| {
+            Some((index, Duration::from_micros(status?.wait_us)))
+        };
+        let waits = BTreeMap::from_iter(self.others_in_use(now).filter_map(wait));
         calls.retain(|(link, from)| {
             let Some(wait) = waits.get(from).filter(|it| **it > LONG_QUEUE) else {
                 return true;
@@ -147,18 +146,14 @@ impl Dispatcher {
         calls
     }
 
-    /// How much the gateways use each dispatcher.
-    pub(super) fn demand(&self, now: Time) -> BTreeMap<u32, u64> {
-        let mut demand = BTreeMap::<u32, u64>::new();
-        for ping in self.fresh_pings(now) {
-            *demand.entry(self.index).or_default() += u64::from(ping.share);
-            for other in ping.others.iter().filter(|it| it.dispatcher != self.index) {
-                // A gateway names only those that it uses, so even a new one has some demand.
-                let known = demand.entry(other.dispatcher).or_default();
-                *known = other.demand.max(ping.share.into()).max(*known);
-            }
-        }
-        demand
+    /// How much the gateways use each dispatcher. Their pings show a rise before its own word does.
+    fn demand(&self, now: Time) -> BTreeMap<u32, u64> {
+        let own = self.demand_seen(now, self.index).unwrap_or(0);
+        let others = self.others_in_use(now).map(|(index, status)| {
+            let known = (self.demand_seen(now, index)).max(status.map(|it| it.demand));
+            (index, known.unwrap_or(own))
+        });
+        others.chain([(self.index, own)]).collect()
     }
 }
 

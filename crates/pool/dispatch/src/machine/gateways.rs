@@ -1,32 +1,30 @@
 //! The dispatcher's side of its links to gateways.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use tally_api::MAX_SEALED_WITNESS_BYTES;
 use tally_pool_link::account_digest;
-use tally_pool_link::needs::LineNeed;
 use tally_pool_link::wire::{self, from_gateway::Message, to_gateway};
 use tally_protocol::{DecodeError, Intent};
-use tally_timing::{PROOF, READING_LIFE};
+use tally_timing::READING_LIFE;
 
 use super::callers::bad_witness;
-use super::{Applicant, Call, Class, Dispatcher, Job, JobKey, LinkId, Output, Request, Time};
+use super::reports::Told;
+use super::{Applicant, Call, Class, Dispatcher, Job, JobKey, LinkId, Request, Time};
 
 /// A ping that is older, or was longer on its way, says nothing about what its gateway wants now.
 const PING_LIFE: Duration = READING_LIFE;
 /// Two clocks may drift apart by this much from one ping to the next.
 const DRIFT_US: i64 = 1000;
-/// A small change in the figures is reported at most this often.
-const REPORT_GAP: Duration = PROOF.checked_div(50).unwrap();
 
 #[derive(Default)]
 pub(super) struct Gateway {
     /// By its own number for each.
     jobs: HashMap<u64, JobKey>,
     /// The last ping, and when it was sent by our clock. Only a main lane has one.
-    ping: Option<(Time, wire::Ping)>,
+    pub ping: Option<(Time, wire::Ping)>,
+    pub told: Told,
     /// The least that our clock has been ahead of a ping's.
     clock_offset_us: Option<i64>,
 }
@@ -65,19 +63,18 @@ impl Dispatcher {
                 self.handle_promise_by(now, key, now.saturating_add(needed_in))
             }
             Some(Message::BadProof(prover)) => self.examine_proofs_of(now, prover),
-            Some(Message::Ping(ping)) => {
-                let round = Some(ping.round);
-                let before = gateway.ping.as_ref().map_or(0, |(_, it)| it.others.len());
-                let has_left_one = ping.others.len() < before;
+            Some(Message::Ping(mut ping)) => {
+                self.neighbours.translate(&mut ping);
+                let (round, is_last) = (ping.round, ping.reserves & wire::bit(self.index) != 0);
+                let before = gateway.ping.as_ref().map_or(0, |(_, it)| it.uses);
+                let has_left_one = before & !(ping.uses | ping.reserves) != 0;
                 gateway.note_ping(now, ping);
                 if has_left_one {
                     self.call_provers(now);
                 }
-                let status = wire::Status {
-                    round,
-                    ..self.status(now)
-                };
-                self.tell_gateway(link, to_gateway::Message::Status(status));
+                if !is_last {
+                    self.answer_ping(now, link, round);
+                }
             }
             Some(Message::Recall(wire::Recall { limit: Some(limit) })) => {
                 self.handle_recall(now, limit as usize, |call| call.link == link);
@@ -111,30 +108,25 @@ impl Dispatcher {
         }
     }
 
-    /// The other dispatchers' lines, each by the gateway that has last told of it.
-    pub(super) fn other_lines(&self, now: Time) -> Vec<LineNeed> {
-        let pings = self.gateways.values().filter_map(|it| it.ping.as_ref());
-        let mut pings = Vec::from_iter(pings.filter(|(sent, _)| now <= *sent + PING_LIFE));
-        pings.sort_by_key(|(sent, _)| *sent);
-        let others = pings.into_iter().flat_map(|(_, ping)| &ping.others);
-        let line = |it: &wire::Demand| {
-            let (dispatcher, slots, need) = (it.dispatcher, it.slots, it.need?);
-            let line = LineNeed {
-                dispatcher,
-                slots,
-                need,
-            };
-            (dispatcher != self.index).then_some((dispatcher, line))
-        };
-        let mut lines = BTreeMap::new();
-        lines.extend(others.filter_map(line));
-        lines.into_values().collect()
+    pub fn has_jobs_of(&self, link: LinkId) -> bool {
+        (self.gateways.get(&link)).is_some_and(|it| !it.jobs.is_empty())
     }
 
     /// The pings that still say what their gateways want.
-    pub(super) fn fresh_pings(&self, now: Time) -> impl Iterator<Item = &wire::Ping> {
-        let pings = self.gateways.values().filter_map(|it| it.ping.as_ref());
-        pings.filter_map(move |(sent, ping)| (now <= *sent + PING_LIFE).then_some(ping))
+    pub(super) fn fresh_pings(&self, now: Time) -> impl Iterator<Item = &wire::Ping> + Clone {
+        let (all, me) = (self.gateways.values(), self.index);
+        all.filter_map(move |it| it.fresh_ping(now, me))
+    }
+
+    /// What all gateways ask of a dispatcher, if they think as those here that ping it do.
+    pub(super) fn demand_seen(&self, now: Time, of: u32) -> Option<u64> {
+        let (bit, pings) = (wire::bit(of), self.fresh_pings(now));
+        let in_reserve = (self.gateways.values()).filter(|it| it.holds_in_reserve(self.index));
+        let gateways = (pings.clone().count() + in_reserve.count()) as u64;
+        let opinions = pings.filter(|it| it.reserves & bit == 0);
+        let users = (opinions.clone()).filter(|it| of == self.index || it.uses & bit != 0);
+        let shares: u64 = users.map(|it| u64::from(it.share)).sum();
+        (shares * gateways).checked_div(opinions.count() as u64)
     }
 
     pub(super) fn note_call(&mut self, call: Call, key: JobKey) {
@@ -183,55 +175,18 @@ impl Dispatcher {
         };
         self.handle_request(now, request);
     }
-
-    /// The jobs that another dispatcher might start sooner. Without a prover, that is all of them.
-    fn backlog(&self) -> u64 {
-        match self.slots() {
-            0 => self.jobs.len() as u64,
-            _ => self.queue.counts().total(),
-        }
-    }
-
-    fn own_demand(&self, now: Time) -> u64 {
-        self.fresh_pings(now).map(|it| u64::from(it.share)).sum()
-    }
-
-    fn status(&self, now: Time) -> wire::Status {
-        wire::Status {
-            round: None,
-            height: self.height(),
-            slots: self.slots(),
-            free_slots: self.free_slots(),
-            queued: self.backlog(),
-            wait_us: self.queueing_time(now, Class::Payment, now).as_micros() as u64,
-            demand: self.own_demand(now),
-            prover_delay_us: self.echoes.usual().as_micros() as u64,
-            need: Some(self.line.need()),
-        }
-    }
-
-    /// Gateways route by these figures, so they hear at once when slots run out or come free.
-    pub(super) fn report_changes(&mut self, now: Time) {
-        let (since, last) = self.last_status;
-        let was = [last.slots.into(), last.free_slots.into(), last.queued];
-        let is = [
-            self.slots().into(),
-            self.free_slots().into(),
-            self.backlog(),
-        ];
-        let is_zero = |count: u64| count == 0;
-        if was != is && (now >= since + REPORT_GAP || was.map(is_zero) != is.map(is_zero)) {
-            let status = self.status(now);
-            self.last_status = (now, status);
-            for (link, _) in self.gateways.iter().filter(|(_, it)| it.ping.is_some()) {
-                let message = to_gateway::Message::Status(status);
-                self.outputs.push(Output::ToGateway(*link, message.into()));
-            }
-        }
-    }
 }
 
 impl Gateway {
+    fn holds_in_reserve(&self, dispatcher: u32) -> bool {
+        (self.ping.as_ref()).is_some_and(|(_, it)| it.reserves & wire::bit(dispatcher) != 0)
+    }
+
+    pub fn fresh_ping(&self, now: Time, dispatcher: u32) -> Option<&wire::Ping> {
+        let (sent, ping) = self.ping.as_ref()?;
+        (now <= *sent + PING_LIFE && !self.holds_in_reserve(dispatcher)).then_some(ping)
+    }
+
     fn jobs_in_order(&self) -> Vec<(u64, JobKey)> {
         let mut jobs: Vec<_> = self.jobs.iter().map(|(job, it)| (*job, *it)).collect();
         jobs.sort_unstable_by_key(|(job, _)| *job);

@@ -16,9 +16,12 @@ mod config;
 mod gateways;
 mod job;
 mod line;
+mod neighbours;
+mod old_pings;
 mod patience;
 mod provers;
 mod queue;
+mod reports;
 mod roster;
 mod schedule;
 mod shares;
@@ -43,9 +46,11 @@ use self::gateways::Gateway;
 pub use self::job::{Call, Job, JobKey, Request, key_of};
 use self::job::{Entry, Stage};
 use self::line::Line;
+use self::neighbours::Neighbours;
 use self::patience::Patience;
 use self::provers::Provers;
 use self::queue::Queue;
+use self::reports::Reports;
 use self::roster::Echoes;
 use self::shares::Shares;
 pub use self::ticket::{Ticket, TicketKey};
@@ -108,8 +113,8 @@ pub struct Dispatcher {
     losses: VecDeque<Time>,
 
     gateways: BTreeMap<LinkId, Gateway>,
-    /// What the gateways were last told, and when.
-    last_status: (Time, wire::Status),
+    reports: Reports,
+    neighbours: Neighbours,
     provers: Provers,
     echoes: Echoes,
     no_calls_until: Time,
@@ -198,7 +203,8 @@ impl Dispatcher {
             strikes: HashMap::default(),
             losses: VecDeque::new(),
             gateways: BTreeMap::new(),
-            last_status: Default::default(),
+            reports: Reports::default(),
+            neighbours: Neighbours::default(),
             provers: Provers::default(),
             echoes: Echoes::default(),
             unused_since: None,
@@ -275,6 +281,7 @@ impl Dispatcher {
     pub fn handle_closed(&mut self, now: Time, link: LinkId) {
         self.gateway_lost(now, link);
         self.prover_lost(now, link);
+        self.neighbours.handle_closed(link);
     }
 
     /// Another dispatcher has said where it is, which gateways and provers may not know.
@@ -307,6 +314,7 @@ impl Dispatcher {
         self.send_echo(now);
         self.call_provers(now);
         self.note_use(now);
+        self.report_to_the_rest(now);
         while let Some((_, key)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {
             self.proofs.remove(&key);
         }

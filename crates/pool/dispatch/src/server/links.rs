@@ -1,18 +1,20 @@
 //! A task for each connection of a gateway, a prover or another dispatcher.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tally_node::{Connection, Peer, Role, Tls};
-use tally_pool_link::wire::{Address, FromProver};
+use tally_pool_link::wire::{Address, FromDispatcher, FromGateway, FromProver};
 use tally_timing::RESTART;
-use tokio::sync::mpsc::{Receiver, unbounded_channel};
+use tokio::sync::mpsc::{Receiver, UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinSet;
 
 use super::Shared;
-use crate::dial::{Dialer, Redial};
-use crate::frames::{exchange, exchange_patiently};
+use crate::dial::{Dialer, Discovery, Redial};
+use crate::frames::{SILENCE, Side, exchange_patiently, exchange_quietly};
 
 /// A silent prover loses its jobs soon, and its link only after this long. Provers that were paused
 /// together then go on at once, with no handshakes. One that was cut off dials again by itself.
@@ -21,17 +23,21 @@ const PROVER_PATIENCE: Duration = RESTART.saturating_mul(12);
 const MAX_ADDRESS_BYTES: usize = 300;
 
 /// Dropping this closes every link.
-pub(super) async fn serve(shared: &Shared, mut connections: Receiver<Connection>) {
-    let mut links = JoinSet::new();
+pub(super) async fn serve(
+    shared: &Shared,
+    mut connections: Receiver<Connection>,
+    others: Discovery,
+) {
+    let (mut links, others) = (JoinSet::new(), Arc::new(others));
     while let Some(connection) = connections.recv().await {
         while links.try_join_next().is_some() {}
         if let Some(peer) = connection.caller().peer {
-            links.spawn(serve_link(shared.clone(), peer, connection));
+            links.spawn(serve_link(shared.clone(), others.clone(), peer, connection));
         }
     }
 }
 
-async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
+async fn serve_link(shared: Shared, others: Arc<Discovery>, peer: Peer, connection: Connection) {
     let link = {
         let mut state = shared.0.lock();
         state.last_link += 1;
@@ -42,15 +48,16 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
             let (sender, mut outbox) = unbounded_channel();
             shared.0.lock().gateways.insert(link, sender);
             shared.with(|machine, _| machine.handle_gateway_joined(link));
-            exchange(connection, &mut outbox, |messages| {
+            let handle = |messages: &mut Vec<FromGateway>| {
                 shared.with(|machine, now| {
                     messages
                         .drain(..)
                         .for_each(|it| machine.handle_gateway_message(now, link, it));
                 });
                 Ok(())
-            })
-            .await
+            };
+            let is_idle = || !shared.0.lock().machine.has_jobs_of(link);
+            exchange_quietly(connection, &mut outbox, handle, Side::Callee, is_idle).await
         }
         Role::Prover => {
             let (sender, mut outbox) = unbounded_channel();
@@ -69,19 +76,28 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
             exchange_patiently(connection, &mut outbox, handle, PROVER_PATIENCE, is_present).await
         }
         _ => {
-            let (_open, mut nothing) = unbounded_channel::<Address>();
-            exchange(connection, &mut nothing, |messages: &mut Vec<Address>| {
-                for address in messages.drain(..) {
-                    let is_own = address.dispatcher == peer.index;
+            let (_open, mut nothing) = unbounded_channel::<()>();
+            let handle = |messages: &mut Vec<FromDispatcher>| {
+                for said in messages.drain(..) {
+                    let is_own = said.dispatcher == peer.index;
                     ensure!(
-                        is_own && address.address.len() + address.zone.len() <= MAX_ADDRESS_BYTES,
+                        is_own && said.address.len() + said.zone.len() <= MAX_ADDRESS_BYTES,
                         "it gave a bad address"
                     );
-                    shared.with(|machine, _| machine.handle_announcement(address));
+                    let address = Address {
+                        dispatcher: said.dispatcher,
+                        address: said.address,
+                        zone: said.zone,
+                    };
+                    others.hear_of(address.clone());
+                    shared.with(|machine, _| {
+                        machine.handle_announcement(address);
+                        (said.status).inspect(|it| machine.handle_news(link, peer.index, *it));
+                    });
                 }
                 Ok(())
-            })
-            .await
+            };
+            exchange_quietly(connection, &mut nothing, handle, Side::Callee, || true).await
         }
     };
     if let Err(error) = ended {
@@ -93,23 +109,51 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
     state.provers.remove(&link);
 }
 
-/// Keeps the other dispatchers told of this one's address, as they keep nothing over a restart.
-pub(super) async fn announce(tls: &Tls, dispatchers: &[Address]) -> Result<()> {
+/// Keeps the other dispatchers told of this one's address and figures, if `listed` has its address.
+pub(super) async fn tell_others(
+    shared: &Shared,
+    tls: &Tls,
+    listed: &[Address],
+    mut others: UnboundedReceiver<Address>,
+) -> Result<()> {
     let (dialer, index) = (Dialer::new(tls)?, tls.peer().index);
-    if let Some(own) = dispatchers.iter().find(|it| it.dispatcher == index) {
-        let tell = async |other: &Address| {
-            let mut redial = Redial::default();
-            loop {
-                if let Ok(stream) = dialer.dial(other.dispatcher, &other.address).await {
-                    let (sender, mut outbox) = unbounded_channel();
-                    _ = sender.send(own.clone());
-                    _ = exchange(stream, &mut outbox, |_: &mut Vec<Address>| Ok(())).await;
+    let Some(own) = listed.iter().find(|it| it.dispatcher == index) else {
+        return std::future::pending().await;
+    };
+    let tell = async |other: Address| {
+        let mut redial = Redial::default();
+        loop {
+            if let Ok(stream) = dialer.dial(other.dispatcher, &other.address).await {
+                let (sender, mut outbox) = unbounded_channel();
+                let mut news = shared.0.lock().news.subscribe();
+                let pass_on = async {
+                    loop {
+                        _ = sender.send(FromDispatcher {
+                            dispatcher: index,
+                            address: own.address.clone(),
+                            zone: own.zone.clone(),
+                            status: Some(news.borrow_and_update().1),
+                        });
+                        _ = news.changed().await;
+                    }
+                };
+                // News that does not get through ends the link, so that it is not told late.
+                let is_idle = || shared.0.lock().news.borrow().0.elapsed() > 2 * SILENCE;
+                let ignore = |_: &mut Vec<()>| Ok(());
+                tokio::select! {
+                    _ = exchange_quietly(stream, &mut outbox, ignore, Side::Caller, is_idle) => {}
+                    () = pass_on => {}
                 }
-                redial.pause().await;
             }
-        };
-        let others = dispatchers.iter().filter(|it| it.dispatcher != index);
-        join_all(others.map(tell).collect::<Vec<_>>()).await;
+            redial.pause().await;
+        }
+    };
+    let mut links = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some(other) = others.recv() => links.extend((other.dispatcher != index).then(|| tell(other))),
+            Some(never) = links.next() => never,
+            else => return Ok(()),
+        }
     }
-    std::future::pending().await
 }

@@ -23,12 +23,13 @@ use tally_protocol::Keyring;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::pb::admin_server::AdminServer;
-use crate::dial::Directory;
+use crate::dial::{Directory, Discovery};
 use crate::machine::{Config, Dispatcher, LinkId, Output, TICK, Time};
 
 /// Serves until `shutdown`, then finishes the proofs in progress and sends the rest elsewhere.
@@ -80,6 +81,8 @@ struct State {
     last_link: LinkId,
     gateways: HashMap<LinkId, UnboundedSender<wire::ToGateway>>,
     provers: HashMap<LinkId, UnboundedSender<wire::ToProver>>,
+    /// What the other dispatchers are told, and since when.
+    news: watch::Sender<(Instant, wire::Status)>,
     wanted_paths: UnboundedSender<u64>,
     /// The newest, if there is one, for provers and the scaler, which do not follow the replicas.
     charter: Bytes,
@@ -177,6 +180,7 @@ impl Server {
             last_link: started_at.as_micros() as u64,
             gateways: HashMap::default(),
             provers: HashMap::default(),
+            news: watch::Sender::new((Instant::now(), wire::Status::default())),
             wanted_paths: wanted,
             charter: Bytes::new(),
             rulebook: Vec::new(),
@@ -191,7 +195,7 @@ impl Server {
     }
 
     /// Jobs go on while no replica answers. If `dispatchers` lists this one, it tells the others
-    /// its address.
+    /// its address and its figures.
     pub async fn serve(
         self,
         listener: TcpListener,
@@ -209,6 +213,7 @@ impl Server {
         let admin = AdminServer::new(shared.clone());
         let mut server = InternalServer::new(&tls).service(admin, &[Role::Scaler, Role::Operator]);
         let links = server.divert(&[Role::Gateway, Role::Prover, Role::Dispatcher]);
+        let (discovery, others) = Discovery::of(dispatchers);
         let handed_over = CancellationToken::new();
         let stopping = async {
             shutdown.cancelled().await;
@@ -226,8 +231,8 @@ impl Server {
         };
         tokio::select! {
             served = server.serve(listener, handed_over.clone()) => served,
-            () = links::serve(&shared, links) => Ok(()),
-            failed = links::announce(&tls, dispatchers) => failed,
+            () = links::serve(&shared, links, discovery) => Ok(()),
+            failed = links::tell_others(&shared, &tls, dispatchers, others) => failed,
             failed = follow::run(&shared, &tls, &keyring, last_header, replicas, wanted_paths) => failed,
             () = keep_time(&shared) => Ok(()),
             () = stopping => Ok(()),
@@ -246,5 +251,8 @@ async fn keep_time(shared: &Shared) {
             machine.figures(now)
         }));
         shared.pass_on_use();
+        if let Some(status) = shared.with(Dispatcher::poll_news) {
+            shared.0.lock().news.send_replace((Instant::now(), status));
+        }
     }
 }

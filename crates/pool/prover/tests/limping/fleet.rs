@@ -1,4 +1,7 @@
 //! A country's fleet: 54 gateways and 21 dispatchers, in three regions that are 50 ms apart.
+//!
+//! The bounds on waits are those of gateways that ping every dispatcher all the time, with a tenth to
+//! spare. `journal/quiet-fleet.md` has the figures of both.
 
 use std::time::Duration;
 
@@ -53,7 +56,7 @@ fn an_idle_fleet_is_quiet_and_its_provers_stay_where_they_are() {
     world.run(secs(6));
     println!("idle: {} writes a second, {slots:?}", world.writes / 6);
     assert_eq!(world.slots(), slots);
-    assert!(slots.iter().all(|it| (90..=150).contains(it)), "{slots:?}");
+    assert!(slots.iter().all(|it| (80..=160).contains(it)), "{slots:?}");
     assert!(world.writes / 6 < 1100, "{}", world.writes / 6);
 }
 
@@ -79,7 +82,8 @@ fn a_lone_job_leaves_a_dispatcher_or_a_zone_that_froze_while_all_was_idle() {
         (0..frozen).for_each(|it| world.set_fault(3 * it, Fault::Frozen));
         world.rate = 50;
         let (_, longest) = finish(&format!("{frozen} frozen when idle"), &mut world, 3);
-        assert!(longest < PROOF + millis(400), "{longest:?}");
+        // Each gateway finds out for itself, as soon as it would with work out.
+        assert!(longest < PROOF + millis(330), "{longest:?}");
     }
 }
 
@@ -89,7 +93,7 @@ fn a_sick_dispatcher_is_left_and_its_provers_go_on() {
         delay: millis(100),
         bytes_per_second: 1_000_000,
     };
-    for (fault, most) in [(Fault::Frozen, 750), (Fault::Stutters, 1500), (far, 1500)] {
+    for (fault, most) in [(Fault::Frozen, 750), (Fault::Stutters, 525), (far, 690)] {
         let mut world = busy(80);
         world.set_fault(0, fault);
         let (_, longest) = finish(&format!("{fault:?}"), &mut world, 4);
@@ -105,7 +109,7 @@ fn the_jobs_of_a_lost_or_slow_zone_go_to_the_others() {
         delay: millis(150),
         bytes_per_second: 1_000_000,
     };
-    for (fault, most) in [(Fault::ZoneVanishes, 850), (far, 2000)] {
+    for (fault, most) in [(Fault::ZoneVanishes, 750), (far, 830)] {
         let mut world = busy(55);
         (0..DISPATCHERS / 3).for_each(|it| world.set_fault(3 * it, fault));
         let (_, longest) = finish(&format!("a zone: {fault:?}"), &mut world, 4);
@@ -120,17 +124,16 @@ fn one_zones_gateways_or_one_gateway_can_use_the_whole_pool() {
         let mut world = busy(30);
         (world.gateway_stride, world.rate) = (stride, POOL * 85 / 100);
         let (p99, _) = finish(&format!("one gateway in {stride}"), &mut world, 4);
-        assert!(p99 < 2 * PROOF, "{p99:?}");
+        assert!(p99 < millis(675), "{p99:?}");
     }
 }
 
 #[test]
 fn a_full_pool_leaves_no_slot_idle_and_no_queue_much_the_longest() {
-    for percent in [97, 130] {
+    for (percent, most) in [(97, 350), (130, 2070)] {
         let mut world = busy(60);
         world.rate = POOL * percent / 100;
         let (_, longest) = finish(&format!("{percent}% busy"), &mut world, 5);
-        let backlog = secs(5) * percent.saturating_sub(100) / 100;
-        assert!(longest < backlog + 4 * PROOF, "{longest:?}");
+        assert!(longest < millis(most), "{longest:?}");
     }
 }

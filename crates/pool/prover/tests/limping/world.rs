@@ -22,6 +22,8 @@ const STEP: Duration = Duration::from_millis(1);
 const WITNESS_BYTES: usize = 1000;
 /// Gateways' links are numbered from here, and provers' below.
 const FIRST_GATEWAY_LINK: u64 = 1 << 32;
+/// The link from dispatcher N is this plus N, which is in the same zone as N.
+const FIRST_NEWS_LINK: u64 = 6 << 40;
 /// Claims are numbered from here, and payments below.
 const FIRST_CLAIM: u64 = 1 << 32;
 /// A void's number is its account's plus this.
@@ -58,6 +60,7 @@ enum ToDispatcher {
     IsPresent(bool),
     Gateway(wire::FromGateway),
     Prover(wire::FromProver),
+    News(u32, wire::Status),
 }
 
 enum Happening {
@@ -66,6 +69,8 @@ enum Happening {
     AtProver(Connection, wire::ToProver),
     Connected(usize, usize),
     DispatcherStarts(usize),
+    /// It has come out of the first dispatcher's link.
+    NewsLeft(usize, usize, wire::Status),
     Done(Connection, wire::Answer),
     /// A claim is sent, or sent again.
     Claim(u64, Bytes),
@@ -75,6 +80,7 @@ struct Host {
     machine: Dispatcher,
     fault: Fault,
     is_down: bool,
+    news: wire::Status,
     /// What came while it stood still.
     unread: VecDeque<(u64, ToDispatcher)>,
     /// In, then out: when the link is free, and when the last message arrives.
@@ -194,6 +200,7 @@ impl World {
             machine: testing::dispatcher(index, Config::default()),
             fault: Fault::None,
             is_down: false,
+            news: wire::Status::default(),
             unread: VecDeque::new(),
             link: Default::default(),
         };
@@ -261,8 +268,12 @@ impl World {
         self.agenda.retain(|_, it| match it {
             Happening::AtDispatcher(other, ..) | Happening::AtGateway(other, ..) => *other != at,
             Happening::AtProver(link, _) => link.dispatcher != at as u32,
+            Happening::NewsLeft(from, ..) => *from != at,
             _ => true,
         });
+        for other in (0..self.dispatchers.len()).filter(|it| *it != at) {
+            self.send_to_dispatcher(other, FIRST_NEWS_LINK + at as u64, ToDispatcher::Closed);
+        }
         self.links.retain(|_, ends| ends.1 != at);
         self.main_lanes.retain(|ends, _| ends.1 != at);
         (self.routers.iter_mut()).for_each(|it| it.handle_lost(self.now, at as u32));
@@ -598,6 +609,11 @@ impl World {
                 host.is_down = false;
                 host.unread.clear();
                 self.link_to(at);
+                (0..self.dispatchers.len()).for_each(|other| self.tell_news(other, at));
+            }
+            Happening::NewsLeft(from, to, status) => {
+                let news = ToDispatcher::News(from as u32, status);
+                self.send_to_dispatcher(to, FIRST_NEWS_LINK + from as u64, news);
             }
             Happening::Connected(gateway, at)
                 if self.dispatchers[at].is_down || self.main_lane(gateway, at).is_some() => {}
@@ -640,12 +656,14 @@ impl World {
                 ToDispatcher::Gateway(message) => {
                     machine.handle_gateway_message(now, link, message)
                 }
+                ToDispatcher::News(from, status) => machine.handle_news(link, from, status),
                 ToDispatcher::Prover(message) => machine.handle_prover_message(now, link, message),
             }
         }
         if is_tick {
             machine.handle_tick(now);
         }
+        let news = is_tick.then(|| machine.poll_news(now)).flatten();
         let mut written = BTreeSet::new();
         for output in machine.drain(now).collect::<Vec<_>>() {
             match output {
@@ -662,6 +680,19 @@ impl World {
                 machine::Output::Measured(_) => {}
                 other => panic!("{other:?}"),
             }
+        }
+        if let Some(news) = news {
+            self.dispatchers[at].news = news;
+            (0..self.dispatchers.len()).for_each(|to| self.tell_news(at, to));
+        }
+    }
+
+    fn tell_news(&mut self, from: usize, to: usize) {
+        let Host { news, is_down, .. } = self.dispatchers[from];
+        if from != to && !is_down {
+            self.writes += 1;
+            let left = self.cross(from, 1, FIRST_NEWS_LINK + from as u64, news.encoded_len());
+            self.plan(left, Happening::NewsLeft(from, to, news));
         }
     }
 
@@ -783,6 +814,7 @@ impl World {
         let bytes = match &input {
             ToDispatcher::Gateway(message) => message.encoded_len(),
             ToDispatcher::Prover(message) => message.encoded_len(),
+            ToDispatcher::News(_, status) => status.encoded_len(),
             ToDispatcher::Joined | ToDispatcher::Closed | ToDispatcher::IsPresent(_) => 0,
         };
         let arrival = self.cross(at, 0, link, bytes);
