@@ -36,18 +36,18 @@ impl Dispatcher {
         unanswered.any(|it| self.distance.excess(now - it.sent) > MARGIN.slack)
     }
 
-    fn is_in_doubt(&self, now: Time) -> bool {
+    fn is_in_doubt(&self, now: Time, tip: u64) -> bool {
         !matches!(self.phase, Phase::InUse { .. })
-            || self.status.is_none()
+            || !self.can_prove(tip)
             || !self.health.evidence.is_clear()
             || self.is_overdue(now)
     }
 }
 
 impl Dispatchers {
-    /// One that owes no answer is taken to keep up with the chain.
+    /// One that owes no answer is taken to keep up with the chain, unless that leaps.
     pub fn handle_tip(&mut self, now: Time, tip: u64) {
-        let advance = tip.saturating_sub(std::mem::replace(&mut self.tip, tip));
+        let advance = u64::from(tip > std::mem::replace(&mut self.tip, tip));
         self.attention.tip_came = Some(now);
         for it in self.all.values_mut().filter(|it| !it.owes_answer()) {
             if let Some(height) = it.status.as_mut().and_then(|it| it.height.as_mut()) {
@@ -86,7 +86,7 @@ impl Dispatchers {
         }
         let (mut uses, mut reserves, mut is_urgent) = (0, 0, false);
         for (&index, it) in self.all.iter_mut().filter(|(_, it)| it.is_connected) {
-            let needs_pings = it.jobs > 0 || it.is_in_doubt(now);
+            let needs_pings = it.jobs > 0 || it.is_in_doubt(now, self.tip);
             it.is_in_reserve = !(it.is_near || needs_pings || now < self.attention.needs_all_until)
                 && it.is_in_use(self.tip)
                 && it.status.is_some_and(|it| it.has_near_gateway);
