@@ -64,9 +64,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         // So early that a short id is a fresh time.
         server.handle_packet(Duration::from_secs(10), (), packet);
         server.end_turn(Duration::from_secs(10));
-        while let Poll::Ready(answers) =
-            server.poll_packets(&mut Context::from_waker(Waker::noop()))
-        {
+        while let Poll::Ready(answers) = server.poll_packets(
+            Duration::from_secs(10),
+            &mut Context::from_waker(Waker::noop()),
+        ) {
             for ((), answer) in answers {
                 assert!(answer.len() <= MAX_PACKET_BYTES && Packet::decode(&answer).is_some());
                 sent += answer.len();

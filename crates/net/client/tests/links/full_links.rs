@@ -89,7 +89,7 @@ async fn a_phone_that_hears_nothing_sends_about_a_packet_a_second() {
 
 #[tokio::test]
 async fn two_lost_requests_or_replies_in_a_row_bring_no_connection() {
-    for (lose_up, lose_down) in [(vec![1, 2], vec![]), (vec![], vec![3, 6])] {
+    for (lose_up, lose_down) in [(vec![1, 2], vec![]), (vec![], vec![1, 2])] {
         let conditions = Conditions {
             lose_up,
             lose_down,

@@ -8,7 +8,7 @@ fn both(setting: Setting, errand: Errand, phones: usize) -> [Figures; 2] {
         play(
             Setting {
                 patience,
-                ..setting
+                ..setting.clone()
             },
             errand,
             phones,
