@@ -48,7 +48,7 @@ Each row is one run, and **invalid**, since the generator was late in one or two
 Two more runs logged every call at the gateways, and found sources of calls that this change does not touch.
 
 - **The client copies waiting reads to the other gateway just as blocks resume.** After 30 s of outage, with 3,600 expired payments, about 3,000 account reads came again at the other gateway within 0.6 s, in both directions.
-  One answer was enough for each of the ten wallets whose traces we read. We suspect `follow_payments` in [delivery.rs](../crates/net/client/src/delivery.rs), once the rush has made the client leave a gateway, but a late link would look the same.
+  One answer was enough for each of the ten wallets whose traces we read. We suspect `follow_payments` in [delivery.rs](../crates/net/client/src/machine/delivery.rs), once the rush has made the client leave a gateway, but a late link would look the same.
   Such a copy counts as a new read, so it passes the kept ones, and a copy that wins is refunded. **This change may therefore make that worse.** It is the next thing to mend.
 - **The backlog's own claims and mailbox reads** made about 7,000 calls in one second, where calm has 1,500.
 - **Not every refusal is of a read.** From the second second on, the gateways refused no read, but for three more they told 500 to 1,100 transactions a second `POOL_FULL` with `is_queued`. The benchmark counts those too, and each brings a `GetOutcome`.

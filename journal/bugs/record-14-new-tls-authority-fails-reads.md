@@ -14,7 +14,7 @@ A back end keeps a session to every gateway, each opened under the old certifica
 
 ## Fix
 
-A session that a new charter ends is no failure. The link dials again at once, and sends its calls again ([link/mod.rs](../../crates/net/client/src/link/mod.rs)). If the gateway has no new certificate, that handshake fails as before.
+A session that a new charter ends is no failure. The link dials again at once, and sends its calls again ([link/mod.rs](../../crates/net/client/src/machine/link/mod.rs)). If the gateway has no new certificate, that handshake fails as before.
 
 ## Wrong guess
 

@@ -89,7 +89,8 @@ pub struct Packet<'a> {
     pub kind: Kind,
     /// Drawn at random for each sealed request.
     pub call: u64,
-    /// Counts a request's repeats, and `Received` echoes it. It keeps two replies' parts apart.
+    /// The low byte counts a request's repeats, and every answer echoes it. In a reply the high byte is
+    /// random, which keeps two replies' parts apart.
     pub copy: u16,
     pub index: u8,
     pub count: u8,
@@ -140,7 +141,7 @@ impl<'a> Packet<'a> {
 
     /// How many packets its phone had sent for the call before the one that this is or answers.
     pub fn earlier_copies(&self) -> u16 {
-        self.copy & !(OBEYS_WAIT | FRUGAL)
+        self.copy & 0xff
     }
 
     /// Asks whether `call` is under way. Any answer shows that the gateway is alive.

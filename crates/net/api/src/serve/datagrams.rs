@@ -410,8 +410,8 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         }
         let with_directory = (exchange.wants_directory)
             .then(|| exchange.key.seal(&reply, Some(&directory(&*self.handler))));
-        let copy: u16 = rand::random();
-        let first = with_directory.iter().map(|it| (!copy, it));
+        let copy = u16::from_be_bytes([rand::random(), exchange.copy as u8]);
+        let first = with_directory.iter().map(|it| (copy ^ 0xff00, it));
         let fitting = first
             .chain([(copy, &sealed); PAYMENT_REPLY_COPIES])
             .filter(|(_, it)| {

@@ -1,6 +1,6 @@
 //! What a cold call costs in packets, and what the packets that it saves would have bought.
 
-use crate::world::{Errand, Figures, RELEASED, Setting, ms, play};
+use crate::world::{Errand, Figures, RELEASED, Setting, World, ms, play};
 
 /// Today's phones, and those of 0.6.0.
 fn both(setting: Setting, errand: Errand, phones: usize) -> [Figures; 2] {
@@ -108,5 +108,28 @@ fn a_phone_whose_radio_is_often_slow_to_wake_wastes_at_most_one_proof_in_a_hundr
         };
         let figures = play(setting, Errand::Pay, 5, 303);
         assert!(figures.proofs <= 1.01, "{figures:?}");
+    }
+}
+
+#[test]
+fn a_phone_that_only_reads_learns_that_its_round_trip_has_changed() {
+    for (stored, round_trip) in [(1, 1000), (100, 160), (400, 60)] {
+        let setting = Setting {
+            round_trip_ms: round_trip..round_trip + 1,
+            ..Setting::default()
+        };
+        let mut world = World::new(1, setting);
+        (0..2).for_each(|tap| world.tap(ms(60_000 * tap), 0, Errand::Read(900)));
+        world.phones.get_mut(&0).unwrap().1.round_trip = Some(ms(stored));
+        let second = &world.run()[1];
+        assert_eq!((second.datagrams, second.dials), (2, 0));
+        assert!(
+            world.phones[&0]
+                .1
+                .round_trip
+                .unwrap()
+                .abs_diff(ms(round_trip))
+                <= ms(25)
+        );
     }
 }

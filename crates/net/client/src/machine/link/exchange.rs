@@ -400,23 +400,21 @@ impl Request {
     fn handle_packet(&mut self, link: &mut Scope, call: &Call, packet: &Packet) {
         link.memory.request_arrived(self.name());
         let sent = self.sent_at.get(usize::from(packet.earlier_copies()));
-        let answers_the_first = packet.kind == Kind::Received && packet.earlier_copies() == 0;
-        if self.acknowledged == 0
-            && (answers_the_first || (call.is_a_quiet_read() && self.sent_at.len() == 1))
-        {
-            let took = link.now - self.sent_at[0];
-            link.memory
-                .judge_first_answer(took.saturating_sub(call.answer_delay()));
+        let is_first = self.acknowledged == 0;
+        // Any other reply may have waited for long.
+        let is_prompt = match packet.kind {
+            Kind::Received | Kind::UseSession | Kind::Wait => true,
+            Kind::Reply => is_first && call.is_a_quiet_read(),
+            Kind::Request | Kind::Pad => false,
+        };
+        let Some(took) = sent.filter(|_| is_prompt).map(|&it| link.now - it) else {
+            return;
+        };
+        let least = took.saturating_sub(call.answer_delay() * u32::from(is_first));
+        if is_first {
+            link.memory.judge_first_answer(least);
         }
-        match (packet.kind, sent) {
-            (Kind::Reply, _) if call.is_a_quiet_read() => {}
-            // The gateway may have held it back, so it shows no round trip.
-            (Kind::Received, Some(_)) if call.is_a_quiet_read() => {}
-            (Kind::Received | Kind::UseSession | Kind::Wait, Some(&sent)) => {
-                link.memory.observe(link.now - sent)
-            }
-            _ => return,
-        }
+        link.memory.observe(link.round_trip().clamp(least, took));
         link.note_answer(packet);
         link.greet();
         if !matches!(packet.kind, Kind::Received | Kind::Reply) || self.unanswered == 0 {
