@@ -124,8 +124,14 @@ impl Dispatcher {
         let in_reserve = (self.gateways.values()).filter(|it| it.holds_in_reserve(self.index));
         let gateways = (pings.clone().count() + in_reserve.count()) as u64;
         let opinions = pings.filter(|it| it.reserves & bit == 0);
-        let users = (opinions.clone()).filter(|it| of == self.index || it.uses & bit != 0);
-        let shares: u64 = users.map(|it| u64::from(it.share)).sum();
+        let share = |ping: &wire::Ping| match ping.share {
+            share if of == self.index => share,
+            _ if ping.uses & bit == 0 => 0,
+            // It uses that one, and not this.
+            0 => wire::WHOLE_SHARE / (ping.uses | ping.reserves).count_ones(),
+            share => share,
+        };
+        let shares: u64 = opinions.clone().map(|it| u64::from(share(it))).sum();
         (shares * gateways).checked_div(opinions.count() as u64)
     }
 

@@ -35,6 +35,36 @@ fn even_the_last_prover_is_called_from_a_dispatcher_that_no_gateway_uses() {
     }
 }
 
+/// As a partition heals, a gateway of the other side may come before that side's dispatcher does.
+#[test]
+fn no_prover_is_taken_for_unused_from_a_dispatcher_that_a_gateway_uses_and_that_has_not_been_heard()
+{
+    let mut machine = testing::dispatcher(0, Config::default());
+    for (prover, serving) in [(0, 0), (1, 1)] {
+        let offer = from_prover::Message::Offer(wire::Offer {
+            serving: Some(serving),
+            slots: 4,
+            ..Default::default()
+        });
+        for message in [testing::hello(prover, 4), offer.into()] {
+            machine.handle_prover_message(Time::ZERO, prover, message);
+        }
+    }
+    for (link, share, used) in [(GATEWAY, wire::WHOLE_SHARE, 0), (GATEWAY - 1, 0, 1)] {
+        let ping = from_gateway::Message::Ping(wire::Ping {
+            share,
+            uses: wire::bit(used),
+            ..Default::default()
+        });
+        machine.handle_gateway_joined(link);
+        machine.handle_gateway_message(ms(900), link, ping.into());
+    }
+    machine.handle_tick(ms(900));
+    let call = Some(to_prover::Message::ComeFrom(1));
+    let is_call = |it: Output| matches!(it, Output::ToProver(_, told) if told.message == call);
+    assert!(!machine.drain(ms(900)).any(is_call));
+}
+
 /// Prover 0 answers each echo 2 ms later, and the other nine 50 ms later.
 fn told_prover_delay(first_is_near: bool) -> Time {
     let mut machine = testing::dispatcher(0, Config::default());
