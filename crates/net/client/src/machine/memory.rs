@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tally_health::Rest;
 use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP, STALL};
 
-use super::{black_hole::BlackHole, link::LINGER};
+use super::{
+    black_hole::BlackHole,
+    link::{LINGER, steady_limit},
+};
 
 /// Any network carries a datagram of this size, so a reply that fits shows nothing of larger ones.
 const SMALL_DATAGRAM_BYTES: usize = 512;
@@ -19,12 +22,6 @@ const NARROW_AFTER: Duration = STALL.saturating_mul(4);
 /// A steady phone that takes its own link's delay for a dead gateway costs the pool a second proof. So
 /// it can do that only once in so many payments. See `journal/frugal-phones.md`.
 const WARY_PAYMENTS: u8 = 100;
-/// A steady phone's answers come within this of its round trip, or within an eighth if that is more.
-const STEADY_MARGIN: Duration = Duration::from_millis(30);
-
-pub(super) fn steady_limit(round_trip: Duration) -> Duration {
-    round_trip + STEADY_MARGIN.max(round_trip / 8)
-}
 
 /// What a phone knows as it starts. Losing it costs a round trip or two.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

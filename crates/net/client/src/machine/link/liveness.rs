@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use tally_health::{Margin, Silence};
-use tally_timing::{HICCUP, READING_LIFE, RoundTrip, SLOWEST_ROUND_TRIP};
+use tally_timing::{HICCUP, PHONE_ROUND_TRIP, READING_LIFE, RoundTrip, SLOWEST_ROUND_TRIP};
 
-use crate::machine::{Heard, Patience, memory::steady_limit};
+use crate::machine::{Heard, Patience};
 
 /// What a proxy or a radio may pass on in one piece: two TLS records.
 const BURST_BYTES: usize = 32 << 10;
@@ -23,6 +23,8 @@ pub(in crate::machine) const HEDGE: Margin = Margin {
     slack: Duration::from_millis(25),
 };
 
+/// The least of that for a steady phone, or an eighth of its round trip if that is more.
+const STEADY_SLACK: Duration = Duration::from_millis(30);
 /// A busy server is not late until it has been silent for clearly longer than it lately was and
 /// came back from. Otherwise an overload would have its calls copied, and grow.
 const STUTTER: Margin = Margin {
@@ -35,6 +37,13 @@ const STUTTER_FADE: u32 = 1024;
 const REPLACE_AFTER: Duration = HICCUP.saturating_mul(4);
 /// A server that has answered this many pings since the last call is waiting itself.
 const PONGS_OF_A_LONG_WAIT: u32 = 4;
+
+/// How long a steady phone waits for an answer that is due at once. A far one hurries, so that this and
+/// its copy's round trip take about two of the round trips that most phones beat.
+pub(in crate::machine) fn steady_limit(round_trip: Duration) -> Duration {
+    let in_time = (2 * PHONE_ROUND_TRIP).saturating_sub(round_trip);
+    (HEDGE.limit(round_trip).min(in_time)).max(round_trip + STEADY_SLACK.max(round_trip / 8))
+}
 
 /// Who waits for what the server owes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -30,6 +30,7 @@ use self::{
     watch::Watch,
 };
 pub(super) use self::{
+    liveness::steady_limit,
     scope::{Common, Notice, Scope},
     state::{Caller, EXPECTING_PING, LINGER, State, Wait},
 };
