@@ -560,3 +560,100 @@ fn a_reusable_link_that_is_cut_short_is_refused() {
         assert!(link[..end].parse::<PaymentRequest>().is_err(), "{end}");
     }
 }
+
+#[test]
+fn a_payroll_whose_rows_differ_in_a_column_of_signs_is_refused() {
+    let file = |name: &str, first: &str, second: &str| {
+        sheet(&format!(
+            "address;amount;{name}\n@1;1000;{first}\n@1;2000;{first}\n@2;300;{second}\n"
+        ))
+    };
+    for (name, first, second) in [
+        ("Soll/Haben", "S", "H"),
+        ("Af Bij", "Af", "Bij"),
+        ("Debit/Credit", "Debit", "Credit"),
+        ("CdtDbtInd", "DBIT", "CRDT"),
+        ("Dr/Cr", "DR", "CR"),
+        ("Sign", "+", "-"),
+        ("Sign", "", "-"),
+        ("Sign", "1", "-1"),
+        ("+/-", "+", "−"),
+        ("Debit / Credit indicator", "40", "50"),
+        ("Type", "D", "C"),
+        ("Type", "Dr.", "cr"),
+        ("Nature", "Débit", "Crédit"),
+        ("Flag", "", "CR"),
+        ("借贷", "借", "贷"),
+        ("Document", "Invoice", "Credit Note"),
+        ("Net", "", "-300"),
+        ("Net", "", "(300)"),
+        ("Debit;Credit", "1;0.00", "0.00;1"),
+    ] {
+        let why = file(name, first, second).unwrap_err().to_string();
+        let column = format!("row 4: the column {:?}", name.split(';').next().unwrap());
+        assert!(why.starts_with(&column), "{name}: {why}");
+    }
+    for (name, first, second) in [
+        ("Debit/Credit", "Credit", "CREDIT"),
+        ("Sign", "-", "-"),
+        ("Type", "Salary", "Bonus"),
+        ("Remarks", "", "-"),
+        ("Title", "", "Dr"),
+        ("Grade", "C", "D"),
+        ("Initials", "DR", "CR"),
+        ("Country", "AF", "IN"),
+        ("Adjustment", "0", "-20"),
+        ("memo", "Debit", "Credit"),
+    ] {
+        assert_eq!(
+            file(name, first, second).map(|it| it.len()),
+            Ok(3),
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn memos_are_sent_however_their_cells_and_their_header_are_quoted() {
+    let clean = sheet("address,amount,memo\n@1,1250,\"Rent, \"\"May\"\"\"\n@2,7,Pay\n");
+    assert_eq!(clean.as_ref().unwrap()[0].memo, "Rent, \"May\"");
+    let rows = "\n@1, 1250, \"Rent, \"\"May\"\"\"\r\n \"@2\" ,\t\"7\"\t,\u{a0}\"Pay\"";
+    for header in [
+        "address, amount, memo",
+        "address, amount, \"memo\"",
+        "\"address\", \"amount\", \"memo\"",
+        "'address', 'amount', 'memo'",
+        "Address*,Amount*,“Memo”",
+        "Address:,Amount:,Memo:",
+    ] {
+        assert_eq!(sheet(&format!("{header}{rows}")), clean, "{header}");
+        assert_eq!(sheet(&format!("{header}{rows}\r\n\x1a")), clean, "{header}");
+    }
+    let memo = |cell: &str| sheet(&format!("address,amount,memo\n@1,7,{cell}\n@2,7, \"x\"\n"));
+    for text in [" \"Big\" Joe", "a 5\" nail", "said \"hi\""] {
+        assert_eq!(memo(text).unwrap()[0].memo, text.trim());
+    }
+    assert_eq!(memo("\"a, \"\"b\"\"\"").unwrap()[0].memo, "a, \"b\"");
+    for header in ["Memo (optional)", "memos"] {
+        let why = sheet(&format!("address,amount,{header}\n@1,7,x\n")).unwrap_err();
+        assert!(why.to_string().contains(header), "{why}");
+    }
+    let beside = sheet("address,amount,Memo (internal),Memo:,memo\n@1,7,a,b,c\n");
+    assert_eq!(beside.unwrap()[0].memo, "c");
+    let in_dollars = sheet("address,amount $\n@1,7\n");
+    assert_eq!(in_dollars, Err(SheetError::NoHeader("address")));
+}
+
+#[test]
+fn a_file_in_another_encoding_is_refused_for_that() {
+    let text = fill("address;amount\n@1;1\u{a0}250\n");
+    let latin = Vec::from_iter(text.chars().map(|it| it as u8));
+    let why = read(&latin, "utf-8").unwrap_err().to_string();
+    assert!(why.starts_with("row 2: the amount is in another text encoding"));
+    assert_eq!(read(&latin, "windows-1252"), sheet(&text));
+    let wide = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    assert_eq!(read(&wide, "utf-8"), Err(SheetError::NotText));
+    assert_eq!(read(&wide, "utf-16le"), sheet(&text));
+    let workbook = b"PK\x03\x04\x14\0\0\0\x08\0[Content_Types].xml";
+    assert_eq!(read(workbook, "utf-8"), Err(SheetError::NotText));
+}

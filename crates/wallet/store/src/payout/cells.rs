@@ -1,6 +1,7 @@
 //! A CSV file's rows, with what the CSV reader forgives and forgets: how each cell was quoted.
 
 use csv::{ReaderBuilder, StringRecord};
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 pub(super) struct Cells {
     /// As a spreadsheet numbers the row. It counts the empty lines that the reader passes over.
@@ -12,6 +13,47 @@ pub(super) struct Cells {
     pub broken: bool,
 }
 
+/// A header or a mark in small letters, without accents, and with one space in place of all punctuation.
+pub(super) fn words(cell: &str) -> String {
+    let letters = cell.nfkd().filter(|it| !is_combining_mark(*it));
+    let letters = String::from_iter(letters.flat_map(char::to_lowercase));
+    let words = letters.split(|it: char| !it.is_alphanumeric());
+    Vec::from_iter(words.filter(|it| !it.is_empty())).join(" ")
+}
+
+/// Drops the spaces before each quoted cell, as in `1250, "Rent"`. The CSV reader would take its marks
+/// for text. They still are if the cell goes on after them, as in `1250, "Big" Joe`.
+pub(super) fn without_padding(mut text: &str, delimiter: u8) -> String {
+    let ends = [char::from(delimiter), '\r', '\n'];
+    let is_padding = |it: char| it.is_whitespace() && !ends.contains(&it);
+    let mut tight = String::with_capacity(text.len());
+    while !text.is_empty() {
+        let cell = text.trim_start_matches(is_padding);
+        let after = after_quoted(cell);
+        let next = after.map(|it| it.trim_start_matches(is_padding));
+        if let Some((after, next)) = after.zip(next)
+            && (next.is_empty() || next.starts_with(ends))
+        {
+            tight += &cell[..cell.len() - after.len()];
+            text = next;
+        }
+        let length = text.find(ends).map_or(text.len(), |it| it + 1);
+        tight += &text[..length];
+        text = &text[length..];
+    }
+    tight
+}
+
+/// What follows the closing mark, if `text` begins with a quoted cell.
+fn after_quoted(text: &str) -> Option<&str> {
+    let mut rest = text.strip_prefix('"')?.split_once('"')?.1;
+    while let Some(inside) = rest.strip_prefix('"') {
+        rest = inside.split_once('"')?.1;
+    }
+    Some(rest)
+}
+
+/// `text` is [`without_padding`].
 pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Cells> {
     let mut reader = ReaderBuilder::new();
     reader
@@ -42,13 +84,8 @@ fn quoted_cells(mut written: &[u8], record: &StringRecord) -> Option<Vec<usize>>
     for (index, cell) in record.iter().enumerate() {
         let mut length = cell.len();
         if written.starts_with(b"\"") {
-            // Spaces may follow the closing mark, and the reader adds them to the cell.
-            let forms = [cell, cell.trim_end_matches(' ')];
-            length = forms.into_iter().find_map(|inside| {
-                let form = format!("\"{}\"", inside.replace('"', "\"\""));
-                let matches = written.starts_with(form.as_bytes());
-                matches.then(|| form.len() + cell.len() - inside.len())
-            })?;
+            let form = format!("\"{}\"", cell.replace('"', "\"\""));
+            length = written.starts_with(form.as_bytes()).then_some(form.len())?;
             quoted.push(index);
         }
         written = written.get(length + 1..).unwrap_or_default();

@@ -11,7 +11,7 @@ const HEADERS: [&str; 12] = [
 ];
 const SHORT_HEADERS: [&str; 2] = ["cur", "curr"];
 /// Headers of free text. Any other may name the currency, in a language that is not listed.
-const TEXT_HEADERS: [&str; 9] = [
+pub(super) const TEXT_HEADERS: [&str; 9] = [
     "memo",
     "note",
     "notes",

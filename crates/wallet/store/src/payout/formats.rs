@@ -56,6 +56,7 @@ impl Format for Payments<'_> {
     type Item = Payment;
     const PARTY: &'static str = "address";
     const A_PARTY: &'static str = "an address";
+    const HAS_MEMOS: bool = true;
 
     fn names_a_party(cell: &str) -> bool {
         cell.to_ascii_lowercase().contains("tally1")
@@ -66,9 +67,6 @@ impl Format for Payments<'_> {
         let amount = row.amount?;
         // However the file was saved, it must come to the same payments, and so to the same name.
         let memo: String = row.memo.replace("\r\n", "\n").nfc().collect();
-        if row.is_garbled && memo.contains(char::REPLACEMENT_CHARACTER) {
-            return Err("the memo is in another text encoding: save as \"CSV UTF-8\", or name the encoding, such as windows-1252".into());
-        }
         if memo.len() > MAX_MEMO_BYTES {
             return Err(OrderError::MemoTooLong(memo.len()).to_string());
         }
@@ -94,6 +92,7 @@ impl Format for Charges {
     type Item = (Hash, u64);
     const PARTY: &'static str = "mandate";
     const A_PARTY: &'static str = "a mandate's id";
+    const HAS_MEMOS: bool = false;
 
     fn names_a_party(cell: &str) -> bool {
         let mut runs = cell.split(|it: char| !it.is_ascii_hexdigit());

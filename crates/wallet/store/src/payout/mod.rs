@@ -9,6 +9,7 @@ mod formats;
 mod marks;
 mod row_numbers;
 mod sheet;
+mod signs;
 mod standing;
 #[cfg(test)]
 mod tests;

@@ -12,9 +12,10 @@ use rayon::prelude::*;
 use tally_protocol::encode;
 
 use super::{
-    cells::{self, Cells},
+    cells::{self, Cells, words},
     currency::find_second_currency,
     parse_amount,
+    signs::find_second_sign,
     totals::{Label, Sums},
 };
 use crate::MAX_ORDERS;
@@ -23,6 +24,8 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many rows.
 const TITLE_ROWS: usize = 50;
 const PROBLEMS_SHOWN: usize = 20;
+/// Programs from DOS and mainframes end a file with it.
+const CTRL_Z: char = '\x1a';
 
 type Numbered<T> = Vec<(usize, T)>;
 
@@ -32,6 +35,7 @@ pub(super) trait Format: Sync {
     /// The header of the column that names each row's other party, and what one cell of it is called.
     const PARTY: &str;
     const A_PARTY: &str;
+    const HAS_MEMOS: bool;
 
     /// Whether the cell may name one, even if that is mistyped.
     fn names_a_party(cell: &str) -> bool;
@@ -43,8 +47,6 @@ pub(super) struct Fields<'a> {
     pub party: &'a str,
     pub amount: Result<u64, String>,
     pub memo: &'a str,
-    /// Some bytes of the file are no text in its encoding.
-    pub is_garbled: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +55,10 @@ pub enum SheetError {
     UnknownEncoding(String),
     #[error("the file needs a header row that names the columns {0:?} and \"amount\"")]
     NoHeader(&'static str),
+    #[error(
+        "the file is not text in the expected encoding: save a workbook or UTF-16 text as \"CSV UTF-8\""
+    )]
+    NotText,
     #[error("the file has no payment in it")]
     Empty,
     #[error("the file has over {MAX_ORDERS} payments")]
@@ -110,11 +116,16 @@ pub(super) fn read_rows<F: Format>(
     let known = known.ok_or_else(|| SheetError::UnknownEncoding(encoding.to_owned()))?;
     let (text, _, garbled) = known.decode(bytes);
     let find_header = |delimiter| {
-        let mut top = cells::rows(&text, delimiter).take(TITLE_ROWS);
-        top.find_map(|cells| Some((delimiter, Columns::named_by(format, cells)?)))
+        let text = cells::without_padding(text.trim_end_matches(CTRL_Z), delimiter);
+        let columns = (cells::rows(&text, delimiter).take(TITLE_ROWS))
+            .find_map(|cells| Columns::named_by(format, cells))?;
+        Some((text, delimiter, columns))
     };
     let header = DELIMITERS.into_iter().find_map(find_header);
-    let (delimiter, mut columns) = header.ok_or(SheetError::NoHeader(F::PARTY))?;
+    let (text, delimiter, mut columns) = header.ok_or_else(|| match text.contains('\0') {
+        true => SheetError::NotText,
+        false => SheetError::NoHeader(F::PARTY),
+    })?;
     let header_row = columns.header.number;
     if let Err(why) = columns.check_header() {
         return Err(SheetError::Rows(Problems(vec![(header_row, why)])));
@@ -151,10 +162,14 @@ pub(super) fn read_rows<F: Format>(
     drop(payments_cells);
     records.retain(|it| F::names_a_party(it.get(columns.party)));
     let second_currency = find_second_currency(&columns.header, &records);
+    let read = Vec::from_iter(columns.memo.into_iter().chain([columns.party]));
+    let second_sign = find_second_sign(&columns.header, &records, columns.amount, &read);
     let (rows, found, mut problems) = add_up::<F>(lines, total.is_some());
     if problems.0.is_empty() {
         problems.0.extend(second_currency);
     }
+    // It goes first, since it also explains a row of totals that does not add up.
+    problems.0.splice(..0, second_sign);
     if headers.len() > 1 {
         problems.0.extend(find_copy(&rows, &headers));
     }
@@ -257,14 +272,27 @@ fn check_quoting<F: Format>(cells: &Cells) -> Result<(), String> {
     }
 }
 
+/// Those with just that name or, if there is none, with marks around it, as in `'memo'` or `Memo:`.
+/// A sign of a unit, as in `Amount $` or `Amount %`, is no such mark.
+fn columns_named(header: &Cells, name: &str) -> Vec<usize> {
+    let is_mark = |it: char| it.is_whitespace() || "\"'‘’“”„«»`*:.[]\u{200b}\u{feff}".contains(it);
+    let find = |is_named: &dyn Fn(&str) -> bool| {
+        Vec::from_iter((0..header.len()).filter(|at| is_named(header.get(*at))))
+    };
+    match find(&|it| it.eq_ignore_ascii_case(name)) {
+        none if none.is_empty() => find(&|it| it.trim_matches(is_mark).eq_ignore_ascii_case(name)),
+        exact => exact,
+    }
+}
+
 impl<'a, F: Format> Columns<'a, F> {
     fn named_by(format: &'a F, header: Cells) -> Option<Self> {
-        let find = |name| header.iter().position(|it| it.eq_ignore_ascii_case(name));
+        let find = |name| columns_named(&header, name).first().copied();
         Some(Self {
             format,
             party: find(F::PARTY)?,
             amount: find("amount")?,
-            memo: find("memo"),
+            memo: find("memo").filter(|_| F::HAS_MEMOS),
             may_split_numbers: false,
             header,
         })
@@ -272,16 +300,19 @@ impl<'a, F: Format> Columns<'a, F> {
 
     fn check_header(&self) -> Result<(), String> {
         check_quoting::<F>(&self.header)?;
-        let count = |name| {
-            self.header
-                .iter()
-                .filter(|it| it.eq_ignore_ascii_case(name))
-                .count()
-        };
         let mut names = [F::PARTY, "amount", "memo"].into_iter();
-        let repeated = names.find(|name| count(*name) > 1);
-        repeated.map_or(Ok(()), |name| {
-            Err(format!("two columns are named {name:?}"))
+        if let Some(name) = names.find(|name| columns_named(&self.header, name).len() > 1) {
+            return Err(format!("two columns are named {name:?}"));
+        }
+        // "Memo (optional)" is meant for the payee, and "Memo (internal)" is not.
+        let may_be_memos = |name: &&str| {
+            let first = words(name.split(['(', '[']).next().unwrap_or_default());
+            F::HAS_MEMOS && self.memo.is_none() && matches!(&*first, "memo" | "memos")
+        };
+        self.header.iter().find(may_be_memos).map_or(Ok(()), |name| {
+            Err(format!(
+                "the column {name:?} may hold the memos: name it \"memo\" to send them, or anything else to leave them out"
+            ))
         })
     }
 
@@ -320,6 +351,13 @@ impl<'a, F: Format> Columns<'a, F> {
         is_a_payments: impl Fn(&(usize, &'c str)) -> bool,
     ) -> Result<Line<F::Item>, String> {
         self.check_shape(cells)?;
+        let fields = [("amount", Some(self.amount)), ("memo", self.memo)];
+        let is_unreadable = |at| is_garbled && cells.get(at).contains(char::REPLACEMENT_CHARACTER);
+        if let Some((name, _)) = fields.iter().find(|it| it.1.is_some_and(is_unreadable)) {
+            return Err(format!(
+                "the {name} is in another text encoding: save as \"CSV UTF-8\", or name the encoding, such as windows-1252"
+            ));
+        }
         let amount = || parse_amount(cells.get(self.amount)).map_err(|why| why.to_string());
         let is_alone = (0..cells.len()).all(|at| at == self.amount || cells.get(at).is_empty());
         let others = (cells.iter().enumerate())
@@ -337,7 +375,6 @@ impl<'a, F: Format> Columns<'a, F> {
                 party: cells.get(self.party),
                 amount: amount(),
                 memo: self.memo.map_or("", |at| cells.get(at)),
-                is_garbled,
             };
             self.format.read(row).map(Line::Payment)
         }
