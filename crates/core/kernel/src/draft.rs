@@ -170,8 +170,7 @@ impl Draft {
             let made = || self.outputs.iter().map(|(note, _)| note);
             made().try_for_each(|note| check_output(&account, note))?;
             if let Some(tiers) = &self.tiers {
-                let income = limits::income(&account, inputs, spent, made());
-                limits::check_plain(tiers, &new, &income, made())?;
+                limits::check_plain(tiers, &account, &new, (inputs, spent), made())?;
             }
             let fields = IntentFields {
                 account,

@@ -245,8 +245,8 @@ fn check_plain(
         return Err(KernelError::NotConserved);
     }
     if let Some(tiers) = tiers {
-        let income = limits::income(&intent.account(), &witness.inputs, spent, made());
-        limits::check_plain(tiers, &witness.new, &income, made())?;
+        let consumed = (&witness.inputs[..], spent);
+        limits::check_plain(tiers, &intent.account(), &witness.new, consumed, made())?;
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tally_protocol::{AccountId, ChainTime, Genesis, Nullifier, Rulebook, Tier, Tiers};
 
-use crate::{AccountState, Forbidden, InputNote, Note, Witness, ruled::require};
+use crate::{AccountState, Condition, Forbidden, InputNote, Note, Witness, ruled::require};
 
 /// Each amount of others' money that a transaction takes in. Change and reclaims are the account's own.
 pub(crate) fn income<'a>(
@@ -27,6 +27,29 @@ pub(crate) fn income<'a>(
     taken.filter(|it| *it > 0).collect()
 }
 
+/// If a transaction only passes on a payment that it consumes, the income that the account keeps of it.
+/// The caps need not count what is passed on, since its payer could have sent it there directly.
+///
+/// It goes whole to its return address, or in part to the account itself, where it waits unclaimed again.
+/// The new note is final and has no return address, so it is no means of payment.
+pub(crate) fn kept_of_one_passed_on<'a>(
+    account: &AccountId,
+    inputs: &[InputNote],
+    mut made: impl Iterator<Item = &'a Note>,
+) -> Option<Vec<u64>> {
+    let ([InputNote { note, .. }], Some(passed), None) = (inputs, made.next(), made.next()) else {
+        return None;
+    };
+    let is_payment = note.recipient == *account
+        && matches!(note.condition, Condition::Final | Condition::Reclaimable(_));
+    let ends_there = passed.condition == Condition::Final && passed.return_address.is_none();
+    let kept = note.amount.checked_sub(passed.amount)?;
+    let goes_back =
+        kept == 0 && (note.return_address).is_some_and(|it| it.account == passed.recipient);
+    (is_payment && ends_there && (goes_back || passed.recipient == *account))
+        .then(|| Vec::from_iter(Some(kept).filter(|it| *it > 0)))
+}
+
 /// An account that is over its cap can still pay, and take back its own money.
 pub(crate) fn check_balance_cap(
     tier: &Tier,
@@ -40,12 +63,19 @@ pub(crate) fn check_balance_cap(
 /// With no count of the day, the daily cap can only bound each transaction.
 pub(crate) fn check_plain<'a>(
     tiers: &Tiers,
+    account: &AccountId,
     new: &AccountState,
-    income: &[u64],
-    made: impl Iterator<Item = &'a Note>,
+    (inputs, spent): (&[InputNote], &[(u64, Nullifier)]),
+    made: impl Iterator<Item = &'a Note> + Clone,
 ) -> Result<(), Forbidden> {
-    let payments = made.filter(|it| it.change_of().is_none());
-    let sent = payments.map(|it| it.amount).fold(0, u64::saturating_add);
+    let (income, sent) = match kept_of_one_passed_on(account, inputs, made.clone()) {
+        Some(kept) => (kept, 0),
+        None => {
+            let payments = made.clone().filter(|it| it.change_of().is_none());
+            let sent = payments.map(|it| it.amount).fold(0, u64::saturating_add);
+            (income(account, inputs, spent, made), sent)
+        }
+    };
     let may_stay_plain = tiers.plain_last_nonce.is_none_or(|last| new.nonce <= last);
     require(
         may_stay_plain || (sent == 0 && income.is_empty()),
@@ -55,7 +85,7 @@ pub(crate) fn check_plain<'a>(
         tiers.base.daily_cap.is_none_or(|cap| sent <= cap),
         Forbidden::DailyCap,
     )?;
-    check_balance_cap(&tiers.base, income, new.balance)
+    check_balance_cap(&tiers.base, &income, new.balance)
 }
 
 /// The witness's blocks have been checked.

@@ -150,3 +150,55 @@ async fn each_certificate_is_later_than_the_one_before() {
     }
     assert!(dates.is_sorted_by(|a, b| a < b), "{dates:?}");
 }
+
+#[tokio::test]
+async fn a_payment_above_the_caps_can_be_sent_back_or_claimed_in_parts() {
+    let (town, issuer) = Town::start().await;
+    // The first account stays plain, and the second is ruled.
+    for (name, plain) in [("ann", "200"), ("bob", "0")] {
+        let base = [
+            "base",
+            "--balance-cap=300",
+            "--daily-cap=50",
+            "--now",
+            "--plain-transactions",
+            plain,
+        ];
+        tier(town.network.dir(), &base).await.success();
+        let payee = town.person(name).await;
+        issuer.pay(&payee, 20, &[]).await;
+        payee.json(&["claim"]).await;
+        issuer.pay(&payee, 400, &["--return-address"]).await;
+        assert_eq!(payee.refusal_code(&["claim"]).await, "over_limit");
+        let history = payee.json(&["history"]).await;
+        let sale = history
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|it| it["amount"] == 400);
+        let note = sale.unwrap()["note"].as_str().unwrap();
+        assert_eq!(
+            payee.refusal_code(&["refund", note, "399"]).await,
+            "not_refundable"
+        );
+        assert_eq!(payee.json(&["refund", note]).await["repeat"], false);
+        assert_eq!(issuer.json(&["claim"]).await["amount"], 400);
+        let tablet = town.restore(&format!("{name}-tablet"), &payee).await;
+        assert_eq!(tablet.json(&["refund", note]).await["repeat"], true);
+        assert_eq!(
+            tablet
+                .refusal_code(&["refund", note, "1", "--part=2"])
+                .await,
+            "not_refundable"
+        );
+        assert_eq!(tablet.money().await, [20, 0, 0]);
+
+        issuer.pay(&payee, 401, &[]).await;
+        let too_little = ["pay", &payee.address, "120", "--key=rest"];
+        assert_eq!(payee.refusal_code(&too_little).await, "over_limit");
+        payee.pay(&payee, 121, &[]).await;
+        payee.pay(&issuer, 50, &[]).await;
+        assert_eq!(tablet.money().await, [250, 121, 0]);
+        assert_eq!(issuer.json(&["claim"]).await["amount"], 50);
+    }
+}

@@ -71,22 +71,26 @@ impl Transition<'_> {
         let before = self.counters_of_the_day(span)?;
 
         let made = || self.outputs.iter().map(|(note, _)| note);
-        let (tier, income) = (
-            self.tier(policy)?,
-            limits::income(&account, self.inputs, self.spent, made()),
-        );
-        let terms = tier.and_then(|it| it.fee);
-        let charge = self.charge(policy, terms, &income, before.owed, additions)?;
-        let balance = new_balance(self.old.balance, self.supply, self.inputs, made())?;
-        let balance = balance
-            .checked_sub(charge.fee)
-            .ok_or(KernelError::Overdraft)?;
-        let sent_today = before.sent.saturating_add(sent);
-        if let Some(tier) = tier {
-            let is_within = sent == 0 || tier.daily_cap.is_none_or(|cap| sent_today <= cap);
-            require(is_within, Forbidden::DailyCap)?;
-            limits::check_balance_cap(tier, &income, balance)?;
-        }
+        let tier = self.tier(policy)?;
+        let under_tier = |income: &[u64], sent: u64| {
+            let terms = tier.and_then(|it| it.fee);
+            let charge = self.charge(policy, terms, income, before.owed, additions)?;
+            let balance = new_balance(self.old.balance, self.supply, self.inputs, made())?;
+            let balance = (balance.checked_sub(charge.fee)).ok_or(KernelError::Overdraft)?;
+            let sent_today = before.sent.saturating_add(sent);
+            if let Some(tier) = tier {
+                let is_within = sent == 0 || tier.daily_cap.is_none_or(|cap| sent_today <= cap);
+                require(is_within, Forbidden::DailyCap)?;
+                limits::check_balance_cap(tier, income, balance)?;
+            }
+            Ok::<_, KernelError>((charge, balance, sent_today))
+        };
+        // What is passed on counts if it can, since earlier releases build the same intent only then.
+        let income = limits::income(&account, self.inputs, self.spent, made());
+        let (charge, balance, sent_today) = under_tier(&income, sent).or_else(|refusal| {
+            let kept = limits::kept_of_one_passed_on(&account, self.inputs, made());
+            under_tier(&kept.ok_or(refusal)?, 0)
+        })?;
 
         let mut implied = charge.sweeps;
         if let Actor::Claimant { .. } = ruled.actor {

@@ -4,6 +4,7 @@
 #[allow(dead_code)]
 mod common;
 mod forged;
+mod passing;
 mod recovery;
 mod roles;
 mod shop;

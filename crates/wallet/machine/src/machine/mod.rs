@@ -39,6 +39,7 @@ mod lost_addresses;
 mod mailbox;
 mod notes;
 mod orders;
+mod passing;
 mod paths;
 mod plan;
 mod precondition;

@@ -183,6 +183,14 @@ impl Notes {
         })
     }
 
+    /// Those of them that hold at least `amount`, smallest first.
+    pub fn at_least(&self, amount: u64) -> impl Iterator<Item = &Entry> {
+        self.0.iter().flat_map(move |notes| {
+            let by_amount = notes.by_amount.range(..=(Reverse(amount), u64::MAX));
+            (by_amount.rev()).map(|(_, position)| &notes.by_position[position])
+        })
+    }
+
     /// What the account would gain by claiming all the free incoming notes.
     pub fn free_worth(&self) -> u64 {
         let worth = self.0.as_ref().map_or(0, |it| it.free_worth);

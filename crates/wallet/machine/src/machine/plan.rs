@@ -173,6 +173,9 @@ impl Step<'_> {
                 }
             }
         };
+        if let Some(plan) = self.plan_passing(state, deadline_ms) {
+            return plan;
+        }
         let (size, total) = self.front_run().fold((0, 0u64), |(size, total), it| {
             (
                 size + it.order.action.output_count(),

@@ -1,4 +1,4 @@
-//! Giving a claimed payment back, whole or in parts, and never more than it was.
+//! Giving a payment back, whole or in parts, and never more than it was.
 //!
 //! As with [payouts](super::payouts), a device that loses a race reads the winner, and counts again
 //! what is left before it builds. So does one that finds that the network has lost blocks.
@@ -10,13 +10,13 @@ use tally_protocol::Hash;
 
 use super::{OpenWallet, Terms, call, driver::Driver, orders::only_outcome};
 use crate::{
-    Action, Commit, Error, Evidence, Failure, Fate, Key, OrderError, Payment, PaymentRequest,
-    Subject, refund_prefix, refunded_under,
+    Action, Commit, Error, Evidence, Failure, Fate, HeldNote, Key, OrderError, Payment,
+    PaymentRequest, Subject, refund_prefix, refunded_under,
 };
 
 #[derive(Debug, Clone, Copy)]
 pub struct Refund {
-    /// The id of a claimed payment.
+    /// The payment's id.
     pub note: Hash,
     /// `None` is all that is left.
     pub amount: Option<u64>,
@@ -28,7 +28,8 @@ pub struct Refund {
 }
 
 impl OpenWallet {
-    /// Pays a claimed payment back to its return address.
+    /// Pays a payment back to its return address. One that is unclaimed must be final, and goes back
+    /// whole, whatever the account's caps.
     pub async fn refund(&self, refund: Refund) -> Result<(Key, Action, Commit), Error> {
         call::as_one(self.carry_out_refund(refund)).await
     }
@@ -136,7 +137,10 @@ impl Driver {
     fn unstamped_sale(&self, key: &Key) -> Result<Option<Sale>, Error> {
         let book = self.store.book();
         let sale = refunded_under(key).map(|it| book.refundable_from(it));
-        let Some(sale) = sale.transpose()?.flatten() else {
+        let Some(sale) = sale.transpose()? else {
+            return Ok(None);
+        };
+        let Some(sale) = sale.or_else(|| self.unclaimed_sale(key)) else {
             return Ok(None);
         };
         let parts = book.orders_under(&refund_prefix(&sale.commitment))?;
@@ -146,6 +150,12 @@ impl Driver {
             note: sale.note,
             position: sale.position,
         }))
+    }
+
+    fn unclaimed_sale(&self, key: &Key) -> Option<HeldNote> {
+        self.wallet
+            .unclaimed_sale(key)
+            .map(|it| HeldNote::clone(it))
     }
 
     fn show_sale(&mut self, key: &Key) -> Result<(), Error> {
@@ -204,7 +214,7 @@ impl Driver {
             Some(order) => Some(order.action.clone()),
             None => self.store.book().order(&key)?.map(|it| it.action),
         };
-        let unknown = "this account has claimed no payment with that id and a return address, outside a closed period";
+        let unknown = "this account has claimed no payment with that id and a return address, outside a closed period (one that is unclaimed goes back only whole, if it is final, and not by a till)";
         match (order, made) {
             (Some(Action::Pay(payment)), Some(_)) => Ok(Action::Pay(Payment {
                 amount: refund.amount.unwrap_or(payment.amount),
@@ -229,7 +239,11 @@ impl Driver {
             return Err(book.failure(&key, why)?);
         }
         // Until it is claimed, its sender might get the refund and then take the payment back too.
-        let sale = book.refundable(&refund.note)?;
+        let sale = book.refundable(&refund.note)?.or_else(|| {
+            let is_whole =
+                |it: &HeldNote| refund.amount.is_none_or(|amount| amount == it.note.amount);
+            (self.unclaimed_sale(&key)).filter(|it| it.commitment == refund.note && is_whole(it))
+        });
         let Some((to, held)) = sale.and_then(|it| Some((it.note.return_address?, it))) else {
             return self.plan_without_sale(refund, made, parts.into_values().sum());
         };

@@ -90,6 +90,13 @@ impl Step<'_> {
             plan.voids.clear();
             return half > 0;
         }
+        if let ([order], Some(inputs)) = (&plan.orders[..], &plan.inputs)
+            && self
+                .passed_on_by(order, old)
+                .is_some_and(|it| inputs.positions == [it])
+        {
+            return false;
+        }
         let cost = plan
             .orders
             .iter()
