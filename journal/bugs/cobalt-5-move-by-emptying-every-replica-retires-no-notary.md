@@ -23,3 +23,22 @@ The notes of a place that no member has used count for everybody, which covers a
 
 **What is still open.** Release 0.5.0 writes no note. If every replica is emptied in the very restart that brings it this release and the new store, nothing that it can read names the old place, and 500 were paid twice again. That is now the known issue's case.
 By reading, the same holds if they are emptied and no object is copied, and for a move that replicas of 0.5.0 make. Only `set-store` knows the place then. It could write a file of its own into each replica's folder, but that helps only an operator who copies one more file, who could as well delete the old objects.
+
+## Second attempt: keep a replica out that would forget
+
+Upgrading only from 0.6.0 ends the case with 0.5.0, since 0.6.0 has written its notes by then. It does not end the other: a move that copies nothing and empties each replica in turn needs no old release.
+
+**Fix.** Both have one shape: an empty disk joins at a place that holds no `used-` note, so that only its peers' disks know the former place. Such a disk is no longer admitted, and its alarm says what to do. A replica that has kept its disk must use the place first, and that one retires the former. The machine waits for one look at the notary before it asks its peers, but for no longer than an answer takes, so that a store that hangs keeps no replica from being rebuilt.
+
+| Considered | Why not |
+|---|---|
+| Refusing every notary that has tips and no note | A whole network of 0.5.0 could no longer be started in place, and its data must open |
+| An empty replica inherits its peers' places | It cannot tell a former place from another path to its own, as before |
+
+**Deleted.** The old place was barred to 0.5.0 only once most replicas had moved, since that release might serve beside this one. It is now barred as it is retired. The bar stays, for snapshots that hold 0.5.0. Reports no longer have the two fields that only 0.4.0 read.
+
+**Cost.** An empty replica beside a bare mount point stays out, where it used to join on its peers' word. It then counts as down. The first form of the test found that: restarted together with it, the other two waited for it.
+
+**Test.** `an_emptied_replica_stays_out_until_its_new_notary_names_the_former`.
+
+**What is still open,** by reading. A forced resume from backups at an empty place looks like a drill, which must retire nothing. And a place that cannot be reached keeps nobody out.

@@ -1,6 +1,6 @@
 # reed-1: going back to 0.5.0 and to the old store stops the replicas at their next restart
 
-**Found by** a model that tested the fixes of the notary and of the upgrade. It is open. The fix of cobalt-4 caused it, and stays, since that bug spent money twice.
+**Found by** a model that tested the fixes of the notary and of the upgrade. The fix of cobalt-4 caused it, and stays, since that bug spent money twice.
 
 **How it showed.** The store moved during the upgrade, and the operator undid both, one replica at a time. Payments worked and no alarm showed. When the replicas later restarted together, none served: "its newest chain is damaged".
 
@@ -8,4 +8,4 @@
 
 **Options, none built.** `set-store` could say that a place is barred, but only from a machine that reaches it. The upgrade's steps now put a move of the store after the point of no return.
 
-**Test.** Its script in `tests/known-issues` is expected to fail. It needs 0.5.0.
+**Closed without a fix.** Servers now upgrade only from 0.6.0, so nobody goes back to 0.5.0. Its script is deleted.

@@ -15,3 +15,11 @@
 **Test.** `a_rollback_that_a_stale_notary_hid_stops_being_served_once_the_real_one_is_back`, and `a_network_that_was_made_days_ago_begins_only_on_the_operators_word`.
 
 **Cost.** A network that first starts over a day after `init` needs `--begin`.
+
+**Weighed again, once servers upgraded only from 0.6.0.** That ends no part of it: its case runs one release only, and still shows the bug. Replicas on several machines are already safe from bare mount points, since they do not find each other's marks. What is left takes one machine or an emptied bucket, an operator's folder from before the first start, and the first day.
+
+| Considered | Why not |
+|---|---|
+| A note in the operator's home folder that this network has begun | It would pass the case, which has one home folder. But whoever uses a spare copy has most likely lost that machine, so it would hide the bug and not end it |
+| A shorter time than a day | A first deployment can take hours, and it only moves the edge |
+| Always `--begin` | It is the only real fix, and it breaks every script that follows the released manual |

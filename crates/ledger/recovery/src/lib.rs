@@ -17,7 +17,7 @@ mod terms;
 mod wire;
 
 pub use machine::{Found, Leave, Output, Recovery};
-pub use notary::{Head, Notary, Objects, RETIRED, Roll, Tip, Visit};
+pub use notary::{Head, Notary, Objects, RETIRED, Tip, Visit};
 pub use plan::{Holdings, Misfit, Plan, disputed_heights, holes, plan};
 pub use problem::Problem;
 pub use record::{Decision, Origin, Record, Stage};

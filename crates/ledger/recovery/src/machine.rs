@@ -19,6 +19,8 @@ pub struct Found {
     pub has_usable_log: bool,
     /// Where the settings say that the notary is.
     pub notary: String,
+    /// The replicas share no notary, so each has one that is lost with its machine.
+    pub is_notary_own: bool,
 }
 
 /// Whether a replica may begin the network's first chain.
@@ -82,6 +84,7 @@ pub struct Recovery {
     record: Record,
     contents: Contents,
     notary: String,
+    is_notary_own: bool,
     leave: Leave,
     /// The newest reading since the start, or why there is none.
     reading: Result<Option<Head>, String>,
@@ -89,6 +92,8 @@ pub struct Recovery {
     left_behind: Option<Head>,
     /// The settings name such a place.
     is_retired: bool,
+    /// They name one that is empty, or that says nothing of where it was copied from.
+    is_unused: bool,
     /// Why the first start could not found the notary.
     founding_failure: Option<String>,
     /// The height of the last tip that this process has written.
@@ -133,10 +138,12 @@ impl Recovery {
             record: found.record,
             contents: found.contents,
             notary: found.notary,
+            is_notary_own: found.is_notary_own,
             leave: Leave::None,
             reading: Err("it has not answered".to_owned()),
             left_behind: None,
             is_retired: false,
+            is_unused: false,
             founding_failure: None,
             notarized: 0,
             sightings: Sightings::default(),
@@ -166,6 +173,9 @@ impl Recovery {
 
     /// The same for what [`Notary::look`](crate::Notary::look) gave at the place in the settings.
     pub fn handle_look(&mut self, found: Result<Option<Visit>, String>) {
+        if let Ok(found) = found {
+            self.is_unused = !self.is_notary_own && found.is_none_or(|it| !it.has_users);
+        }
         if let Ok(Some(found)) = found {
             self.is_retired = found.is_retired;
             if found.is_retired {
@@ -514,6 +524,7 @@ impl Recovery {
         // Otherwise a resume may yet go on from a disk that does not fit the others.
         let is_settled = all.chain_to_join().is_some() && !all.need_resume();
         problems.extend(match self.verdict() {
+            _ if is_settled && self.would_forget_the_notary() => Some(Problem::UnusedNotary),
             Verdict::Unknown(why) => Some(Problem::NeedsNotary(why)),
             Verdict::Lacks(tip) if self.uncompared == Some(tip.height) => {
                 Some(Problem::Uncompared(tip.height))
@@ -600,6 +611,7 @@ impl Recovery {
                 let fits =
                     |chain: &u64| self.contents == Contents::Nothing || self.record.chain == *chain;
                 if let Some(chain) = all.chain_to_join().filter(fits)
+                    && !self.would_forget_the_notary()
                     && (self.contents != Contents::Damaged || self.verdict() != Verdict::Diverged)
                 {
                     self.join_as_minority(chain);
@@ -607,6 +619,13 @@ impl Recovery {
             }
             _ => {}
         }
+    }
+
+    /// Only the peers' disks know the place that the notary is leaving. If they could all be replaced in
+    /// turn, nobody would retire it, and a rollback to before the move would be served.
+    fn would_forget_the_notary(&self) -> bool {
+        let would_be_new = self.record.origin == Origin::Lost && self.contents != Contents::Damaged;
+        would_be_new && self.is_unused && (self.peers).any(|it| it.knows_the_notary && it.is_kept)
     }
 
     fn remember_the_notary(&mut self) {

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | `chains/NUMBER` | At the first start, and by each resume | For good |
 //! | `chains/retired-PLACE` | When a replica has gone on to a notary elsewhere | Until it is adopted again |
-//! | `chains/4294967295` | When most replicas have, so that release 0.5.0 refuses it too | As long, and not in a copy |
+//! | `chains/4294967295` | With that, so that a snapshot with release 0.5.0 refuses it too | As long, and not in a copy |
 //! | `chains/used-PLACE-REPLICA` | By each replica that serves, and copied along in a move | Until it has retired that place |
 //! | `chains/floor-CHAIN-HEIGHT` | Twice an hour, to say where a listing of the tips may begin | The newest |
 //! | `starts/REPLICA` | Before the first start, by each replica | For good |
@@ -35,8 +35,7 @@ const STARTS: &str = "starts";
 const FLOOR: &str = "floor-";
 const USED: &str = "used-";
 /// The number of an empty claim. Release 0.5.0 knows no retirement, but takes this for the newest
-/// claim, and damaged, so none of its starts believes the place. If it serves, it goes on writing
-/// tips, and claims its chain under the next number, which no release reads.
+/// claim, and damaged, so none of its starts believes the place.
 const BAR: u32 = u32::MAX;
 /// A bucket that keeps versions walks past every deleted name in a listing. So the floor rises in
 /// steps of this many blocks, which is half an hour.
@@ -124,15 +123,8 @@ pub struct Visit {
     pub head: Head,
     /// It still takes writes, from the replicas that have yet to move.
     pub is_retired: bool,
-}
-
-/// What a replica finds when it [signs in](Notary::sign_in).
-#[derive(Debug, PartialEq, Eq)]
-pub struct Roll {
-    /// The places that these objects were copied from, and that this replica is to retire.
-    pub former: Vec<String>,
-    /// Every majority has a replica that writes here.
-    pub has_most: bool,
+    /// Some replica has [signed in](Notary::sign_in), here or where the objects were copied from.
+    pub has_users: bool,
 }
 
 struct Claims {
@@ -148,6 +140,14 @@ struct Claims {
 }
 
 impl Claims {
+    fn visit(&self, head: Head) -> Visit {
+        Visit {
+            head,
+            is_retired: self.is_retired,
+            has_users: !self.uses.is_empty(),
+        }
+    }
+
     /// Those that replica `me` answers for: its own, and those of a place that no member has used.
     /// Members may know one place by different names, so none retires another's.
     fn uses_of(&self, me: u32, members: u32) -> impl Iterator<Item = &(String, u32)> {
@@ -182,9 +182,8 @@ impl<S: Objects> Notary<S> {
         let claimed = claims.last.ok_or_else(|| damaged("its newest chain"))?;
         let tips = self.tips(&claims)?;
         let head = self.head_of(claims.count, claimed, &tips)?;
-        let is_retired = claims.is_retired;
         match head.tip.is_some() || tips.is_empty() {
-            true => Ok(Some(Visit { head, is_retired })),
+            true => Ok(Some(claims.visit(head))),
             false => Err(damaged("every tip")),
         }
     }
@@ -221,27 +220,24 @@ impl<S: Objects> Notary<S> {
 
     /// Replica `me`, one of the `members`, notes that it uses this place. A move copies the note, so a
     /// replica that has lost its disk on the way still learns which place it has left.
-    /// `None` if this one is retired: to a replica with outdated settings, the former is the one in use.
-    pub fn sign_in(&self, me: u32, members: u32) -> io::Result<Option<Roll>> {
-        let (here, mut claims) = (id_of(self.0.location()), self.founded_claims()?);
+    /// It gives the places that the replica is to retire, or `None` if this one is retired: to a replica
+    /// with outdated settings, the former is the one in use.
+    pub fn sign_in(&self, me: u32, members: u32) -> io::Result<Option<Vec<String>>> {
+        let (here, claims) = (id_of(self.0.location()), self.founded_claims()?);
         if !claims.uses.contains(&(here.clone(), me)) {
             (self.0).create(&use_name(&here, me), encode(&self.0.location()))?;
-            // Of replicas that arrive at once, one must find the others.
-            claims = self.founded_claims()?;
         }
         if claims.is_retired {
             return Ok(None);
         }
         if claims.is_barred {
-            self.forget_claim_past_the_bar()?;
             self.0.delete(&claim_name(BAR.into()))?;
         }
         let mut former = Vec::new();
         for (place, user) in claims.uses_of(me, members).filter(|it| it.0 != here) {
             former.extend(self.read::<String>(&use_name(place, *user))?);
         }
-        let has_most = 2 * (claims.users(&here) & members).count_ones() >= members.count_ones();
-        Ok(Some(Roll { former, has_most }))
+        Ok(Some(former))
     }
 
     /// Takes back the notes that would have replica `me` retire `place`.
@@ -251,24 +247,13 @@ impl<S: Objects> Notary<S> {
             .try_for_each(|(_, user)| self.0.delete(&use_name(&place, *user)))
     }
 
-    /// Makes release 0.5.0 refuse a retired place. That release then goes by whatever a peer reads,
-    /// so the new place must [have most](Roll::has_most) of the replicas first.
-    pub fn bar(&self) -> io::Result<()> {
-        self.0.create(&claim_name(BAR.into()), Vec::new())?;
-        self.forget_claim_past_the_bar()
-    }
-
-    /// It would keep release 0.5.0 from claiming a later chain.
-    fn forget_claim_past_the_bar(&self) -> io::Result<()> {
-        self.0.delete(&claim_name(u64::from(BAR) + 1))
-    }
-
     /// No start believes this place from now on. A copy of its objects elsewhere is not affected.
     /// It fails for an empty place, which may be a mount point.
     pub fn retire(&self) -> io::Result<()> {
         (self.claims()?).ok_or_else(|| io::Error::other("it is empty, or not mounted"))?;
         let name = format!("{CHAINS}/{}", self.retirement());
         self.0.create(&name, encode(&()))?;
+        self.0.create(&claim_name(BAR.into()), Vec::new())?;
         self.read_sound(&name)
     }
 
@@ -284,10 +269,8 @@ impl<S: Objects> Notary<S> {
         loop {
             let claims = self.founded_claims()?;
             if let Some(claimed) = claims.last.filter(|it| *it >= chain) {
-                return Ok(Visit {
-                    head: self.head_of(claims.count, claimed, &self.tips(&claims)?)?,
-                    is_retired: claims.is_retired,
-                });
+                let head = self.head_of(claims.count, claimed, &self.tips(&claims)?)?;
+                return Ok(claims.visit(head));
             }
             self.claim(claims.count, chain)?;
             // Another replica may have been first, but a store that keeps nothing must end the loop.

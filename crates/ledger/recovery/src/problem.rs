@@ -55,6 +55,13 @@ pub enum Problem {
     )]
     Unretired(String),
     #[display(
+        "this replica's disk is empty or restored, and no replica has used the notary that it names, so \
+         none might be left to retire the former one. Mount it, or copy all of the former's objects \
+         there. If it is a new place, move the other replicas there with their disks, and run `tally \
+         backup adopt-store`"
+    )]
+    UnusedNotary,
+    #[display(
         "the replicas are on several machines and share no notary, so a rollback of them all would \
          go unnoticed: name a store with `tally backup set-store`, give each replica its new \
          node.toml, restart them in turn, and run `tally backup adopt-store` if they have run before"

@@ -16,7 +16,7 @@ pub struct Record {
     pub notary: Option<String>,
     pub terms: Terms,
     /// The places that it has written to since, while that one was not retired. They are
-    /// [stored apart](Self::encode_notaries), so that release 0.5.0 can read the rest.
+    /// [stored apart](Self::encode_notaries), since the record's form is older.
     #[borsh(skip)]
     pub later_notaries: Vec<String>,
 }
@@ -76,7 +76,7 @@ impl Record {
         checked::decode(bytes)
     }
 
-    /// `None` unless there are later ones. It has the first too, which release 0.5.0 overwrites.
+    /// `None` unless there are later ones.
     pub fn encode_notaries(&self) -> Option<Vec<u8>> {
         let all = Vec::from_iter(self.notaries());
         (!self.later_notaries.is_empty()).then(|| checked::encode(&all))

@@ -23,8 +23,6 @@ impl From<&Report> for pb::Disk {
             has_history: report.contents != Contents::Nothing,
             is_damaged: report.contents == Contents::Damaged,
             loss_ms: report.resume_ms().unwrap_or(0),
-            is_held: report.resume_ms().is_some(),
-            has_caught_up: report.phase == Phase::Running,
             voters: report.voters,
             last_term: report.last.map(|it| it.0),
             last_index: report.last.map_or(0, |it| it.1),
@@ -42,7 +40,7 @@ impl From<&pb::Disk> for Report {
     fn from(disk: &pb::Disk) -> Self {
         let time = disk.loss_ms;
         let phase = match disk.phase() {
-            disk::Phase::Waiting => Phase::Waiting,
+            disk::Phase::Unspecified | disk::Phase::Waiting => Phase::Waiting,
             disk::Phase::Rejoining => Phase::Rejoining,
             disk::Phase::Behind => Phase::Behind,
             disk::Phase::Running => Phase::Running,
@@ -50,11 +48,6 @@ impl From<&pb::Disk> for Report {
             disk::Phase::Stopped => Phase::Stopped { at: time },
             disk::Phase::Decided => Phase::Decided { chain: time },
             disk::Phase::Recording => Phase::Recording,
-            // Release 0.4.0 names no phase.
-            disk::Phase::Unspecified if disk.is_held => Phase::Stopped { at: time },
-            disk::Phase::Unspecified if disk.has_caught_up => Phase::Running,
-            disk::Phase::Unspecified if disk.voters != 0 => Phase::Rejoining,
-            disk::Phase::Unspecified => Phase::Waiting,
         };
         Self {
             chain: disk.chain(),

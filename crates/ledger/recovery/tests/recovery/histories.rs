@@ -24,6 +24,7 @@ fn start(origin: Origin, contents: Contents, terms: Terms) -> Recovery {
         },
         contents,
         has_usable_log: origin != Origin::Lost,
+        is_notary_own: false,
         notary: String::new(),
     };
     Recovery::new(0, found)

@@ -13,6 +13,7 @@ fn start(record: Record) -> Recovery {
         },
         contents: Contents::Blocks,
         has_usable_log: true,
+        is_notary_own: false,
         notary: String::new(),
     };
     Recovery::new(0, found)

@@ -9,6 +9,7 @@ fn start(record: Record, place: &str) -> Recovery {
         record: (Record::decode(&record.encode()).unwrap()).with_notaries(record.encode_notaries()),
         contents: Contents::Blocks,
         has_usable_log: true,
+        is_notary_own: false,
         notary: place.to_owned(),
     };
     Recovery::new(0, found)
@@ -61,6 +62,7 @@ fn a_reading_of_the_new_place_counts_only_together_with_the_retired_one() {
         machine.handle_look(Ok(Some(Visit {
             head: head(old),
             is_retired: true,
+            has_users: true,
         })));
         // Release 0.5.0 believes a retired place.
         machine.handle_relayed(2, head(old));

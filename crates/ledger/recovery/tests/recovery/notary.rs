@@ -1,6 +1,6 @@
 //! The notary's log by itself.
 
-use tally_recovery::{Notary, Roll, Tip};
+use tally_recovery::{Notary, Tip};
 
 use crate::store::Store;
 
@@ -207,23 +207,21 @@ fn copy_of(notary: &Notary<Store>, location: &str) -> Notary<Store> {
 }
 
 #[test]
-fn a_copy_tells_each_replica_the_place_that_it_has_left_and_when_most_have() {
+fn a_copy_tells_each_replica_the_place_that_it_has_left() {
     let old = copy_of(&founded(), "old");
-    (0..3).for_each(|me| assert!(old.sign_in(me, 0b111).unwrap().unwrap().former.is_empty()));
+    assert!(!old.look().unwrap().unwrap().has_users);
+    (0..3).for_each(|me| assert!(old.sign_in(me, 0b111).unwrap().unwrap().is_empty()));
     let new = copy_of(&old, "new");
-    for (me, has_most) in [(0, false), (1, true)] {
-        let former = vec!["old".to_owned()];
-        assert_eq!(
-            new.sign_in(me, 0b111).unwrap(),
-            Some(Roll { former, has_most })
-        );
+    assert!(new.look().unwrap().unwrap().has_users);
+    for me in [0, 1] {
+        assert_eq!(new.sign_in(me, 0b111).unwrap().unwrap(), ["old"]);
         new.sign_out(me, 0b111, "old").unwrap();
-        assert!(new.sign_in(me, 0b111).unwrap().unwrap().former.is_empty());
+        assert!(new.sign_in(me, 0b111).unwrap().unwrap().is_empty());
     }
     // The third may know this very place by that name, until it is removed.
-    assert_eq!(new.sign_in(0, 0b1011).unwrap().unwrap().former, ["old"]);
+    assert_eq!(new.sign_in(0, 0b1011).unwrap().unwrap(), ["old"]);
     new.sign_out(0, 0b1011, "old").unwrap();
-    assert!(new.sign_in(1, 0b1011).unwrap().unwrap().former.is_empty());
+    assert!(new.sign_in(1, 0b1011).unwrap().unwrap().is_empty());
 }
 
 #[test]
@@ -241,7 +239,7 @@ fn only_a_retired_place_keeps_the_claim_that_release_5_cannot_read() {
     let old = founded();
     old.add_tip(&tip(0, 1)).unwrap();
     let head = old.head().unwrap();
-    old.retire().and_then(|()| old.bar()).unwrap();
+    old.retire().unwrap();
     assert_eq!(old.sign_in(2, 0b111).unwrap(), None);
     assert_eq!(Some(old.visit(0).unwrap().head), head);
     assert!(newest_claim_is_damaged(&old));

@@ -1,6 +1,5 @@
 //! What follows from the replicas' reports together.
 
-use tally_api::pb::Disk;
 use tally_recovery::{Contents, Phase, Report, Reports};
 
 fn kept(phase: Phase, voters: u32) -> Option<Report> {
@@ -75,25 +74,6 @@ fn a_newcomers_empty_log_brings_back_no_voter_of_genesis() {
     });
     let all = reports([voter(), newcomer, empty(), voter()]);
     assert!(!all.need_resume() && all.chain_to_join().is_some());
-}
-
-#[test]
-fn a_replica_of_release_0_4_0_vouches_only_if_it_has_caught_up_and_is_not_held() {
-    let vouches = |(has_caught_up, is_held)| {
-        let disk = Disk {
-            has_history: true,
-            chain: Some(0),
-            voters: 0b11,
-            has_caught_up,
-            is_held,
-            ..Disk::default()
-        };
-        reports([Some((&disk).into()), None]).vouch_for(0)
-    };
-    assert_eq!(
-        [(true, false), (true, true), (false, false)].map(vouches),
-        [true, false, false]
-    );
 }
 
 #[test]

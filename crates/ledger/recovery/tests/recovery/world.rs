@@ -241,6 +241,7 @@ impl World {
                 false => Contents::Blocks,
             },
             has_usable_log: disk.has_log && !disk.is_damaged,
+            is_notary_own: false,
             notary,
         };
         if self.lacks(Without::RememberingTheNotary) {
@@ -388,7 +389,10 @@ impl World {
             position,
             term: terms.get(position.0),
         };
-        let Ok(Visit { head, is_retired }) = self.notary_of(replica).visit(chain) else {
+        let Ok(Visit {
+            head, is_retired, ..
+        }) = self.notary_of(replica).visit(chain)
+        else {
             return;
         };
         if !self.lacks(Without::Notary) && !self.lacks(Without::ComparingTheTip) {

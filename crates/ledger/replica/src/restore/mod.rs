@@ -25,7 +25,9 @@ use tally_files::{create_folder, with_remote_reads};
 use tally_history::NotaryStore;
 use tally_node::{Chain, FirstStart, InternalServer, NodeFolder, NodeStatus, Role, status};
 use tally_protocol::{PublicKey, SignedAmendment};
-use tally_recovery::{Leave, Notary, Output, Phase, Problem, Recovery, Report, Sighting, Term};
+use tally_recovery::{
+    Leave, Notary, Origin, Output, Phase, Problem, Recovery, Report, Sighting, Term,
+};
 use tally_timing::{RESTART, SLOWEST_ANSWER};
 use tokio::{
     net::TcpListener,
@@ -121,6 +123,7 @@ impl Restore {
     ) -> Result<Joined> {
         let blocks = Blocks::new(storage);
         let found = data::examine(&folder.data_dir(), storage, &blocks, tip, log)?;
+        let is_lost = found.record.origin == Origin::Lost || !found.has_usable_log;
         let machine = Recovery::new(folder.config.index, found);
         if let Some(decision) = machine.decision() {
             adopt_charter(folder.keyring(), &decision.charter)?;
@@ -155,10 +158,17 @@ impl Restore {
             tokio::spawn(server.serve(meanwhile, stop.clone())).await??;
             std::future::pending().await
         };
+        let watch_peers = async {
+            // What the notary holds can keep a lost disk out, but one that hangs must not.
+            if is_lost && let Ok(looked) = timeout(SLOWEST_ANSWER, restore.look()).await {
+                looked?;
+            }
+            restore.watch_peers().await
+        };
         let may_heal = storage.is_unreadable || log == LogFault::Unreadable;
         let floor = tokio::select! {
             floor = restore.step_after(|it| *it == Step::Waiting) => floor,
-            failed = restore.watch_peers() => failed,
+            failed = watch_peers => failed,
             failed = restore.read_notary() => failed,
             failed = restore.found_notary() => failed,
             failed = serve => failed,

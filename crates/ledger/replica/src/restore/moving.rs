@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use anyhow::{Error, Result, ensure};
 use tally_api::pb::{AdoptStoreRequest, AdoptStoreResponse};
 use tally_history::NotaryStore;
-use tally_recovery::{Notary, Recovery, Roll};
+use tally_recovery::{Notary, Recovery};
 
 use super::Restore;
 use crate::links;
@@ -51,16 +51,13 @@ impl Restore {
             self.folder.config.index,
             links::members(&self.folder).bits(),
         );
-        let roll = self.ask_notary(move |it| it.sign_in(me, members)).await;
-        let Some(Roll { former, has_most }) = roll.map_err(Error::msg)? else {
+        let former = self.ask_notary(move |it| it.sign_in(me, members)).await;
+        let Some(former) = former.map_err(Error::msg)? else {
             return Ok(None);
         };
         (self.tell(|it| former.into_iter().for_each(|place| it.handle_used(place)))).await?;
         let retire = move |former: &Notary<NotaryStore>| {
             former.retire()?;
-            if has_most {
-                former.bar()?;
-            }
             // The next replica's move copies its objects again.
             former.sign_out(me, members, &former.0.location)
         };

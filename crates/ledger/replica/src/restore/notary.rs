@@ -34,6 +34,12 @@ impl Restore {
         (asked.await).map_err(|error| format!("{} cannot be used: {error}", self.notary.0.name()))
     }
 
+    /// Tells the machine what the place in the settings holds.
+    pub(super) async fn look(self: &Arc<Self>) -> Result<()> {
+        let found = self.ask_notary(Notary::look).await;
+        self.tell(|it| it.handle_look(found)).await
+    }
+
     /// It ends only with an error.
     pub(super) async fn read_notary<T>(self: &Arc<Self>) -> Result<T> {
         // One that fails is passed over, since a store that has been moved may be gone.
@@ -45,8 +51,7 @@ impl Restore {
         }
         let directly = async {
             while self.shown.borrow().report.phase != Phase::Running {
-                let found = self.ask_notary(Notary::look).await;
-                self.tell(|it| it.handle_look(found)).await?;
+                self.look().await?;
                 sleep(READ_EVERY).await;
             }
             std::future::pending().await

@@ -165,7 +165,10 @@ impl<'a> Writer<'a> {
     async fn visit(&self) -> Result<bool> {
         let restore = self.restore;
         let owed = restore.tell(|it| it.notarized_by_peers()).await?;
-        let Some(Visit { head, is_retired }) = self.compare().await? else {
+        let Some(Visit {
+            head, is_retired, ..
+        }) = self.compare().await?
+        else {
             return Ok(false);
         };
         let Some((_, own)) = self.write().await? else {

@@ -328,3 +328,65 @@ async fn release_5_is_barred_from_the_former_notary_and_not_from_a_copy_of_it() 
     eventually("the new place is not", is_free).await;
     assert!(has_chain_object(&old, BAR).is_some());
 }
+
+#[tokio::test]
+async fn an_emptied_replica_stays_out_until_its_new_notary_names_the_former() {
+    let volume = tempfile::tempdir().unwrap();
+    let [old, new] = ["old", "new"].map(|it| volume.path().join(it));
+    let replicas = Replicas::with_notary_at(&old).await;
+    let first = replicas.notary();
+    eventually("it has served from there", async || {
+        has_chain_object(&old, "-0")
+    })
+    .await;
+    replicas.kill_all();
+    let whole = volume.path().join("whole");
+    copy_folder(&old, &whole);
+    replicas.restart_all().await;
+    replicas.kill(ALL[0]);
+    replicas.wipe(ALL[0]).unwrap();
+    replicas.name_notary(ALL[0], &new);
+    replicas.start_node(ALL[0]);
+    replicas
+        .alarm_with(ALL[0], "no replica has used the notary")
+        .await;
+
+    // As release 0.5.0 left its objects.
+    replicas.kill(ALL[0]);
+    copy_folder(&whole, &new);
+    for object in objects(&new, "notary/chains") {
+        if text(&object).contains("/used-") {
+            fs::remove_file(object).unwrap();
+        }
+    }
+    replicas.start_node(ALL[0]);
+    replicas
+        .alarm_with(ALL[0], "no replica has used the notary")
+        .await;
+    replicas.pay(1).await;
+    assert!(!replicas.status(ALL[0]).await.unwrap().ready);
+
+    for object in objects(&whole, "notary/chains") {
+        fs::copy(&object, new.join(object.strip_prefix(&whole).unwrap())).unwrap();
+    }
+    replicas.wait_ready(&ALL).await.unwrap();
+    wait_until_retired(&first).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn data_of_release_5_is_refused_if_its_notary_may_have_been_on_another_server() {
+    let bucket = Bucket::start().await;
+    let replicas = replicas_with_store_at(bucket.address).await;
+    replicas.notarize_the_tip().await;
+    replicas.restart_all().await;
+    replicas.kill(ALL[0]);
+    let data = replicas.data(ALL[0]);
+    let mut record = tally_replica::read_record(&data).unwrap().unwrap();
+    let place = replicas.notary().0.location;
+    record.notary = Some(place.split(" at ").next().unwrap().to_owned());
+    fs::write(data.join("recovery"), record.encode()).unwrap();
+    replicas.start_node(ALL[0]);
+    replicas.wait_ready(&ALL[..1]).await.unwrap_err();
+    let log = fs::read_to_string(replicas.log_path(ALL[0])).unwrap();
+    assert!(log.contains("release 0.6.0 here first"), "{log}");
+}
