@@ -256,7 +256,7 @@ pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> Js
         .await?;
     if let Some(pair) = extended_in {
         pair.check_is_not_parted().await?;
-        api.wallet.end_extension(request.clone()).await?;
+        (pair.share(|| api.wallet.end_extension(request.clone()))).await?;
     }
     Ok(Json(request_json(&request)))
 }

@@ -499,6 +499,43 @@ fn run(seed: u64, is_as_served: bool) {
 }
 
 #[test]
+fn the_expiry_that_a_survivor_gives_out_stands_though_it_then_leads_on_a_backup() {
+    // The leader is killed after so many steps of an extension.
+    for steps in 0..4 {
+        let mut shop = Shop::new(1, true);
+        let first = shop.request(0, true).unwrap();
+        shop.meet();
+        let (now_ms, backup) = (shop.ledger.now_ms, shop.follower.back_up());
+        let later = PaymentRequest {
+            expires: first.expires.map(|it| it + 900),
+            ..first.clone()
+        };
+        let (leader, follower, rng) = (&mut shop.leader, &mut shop.follower, &mut shop.rng);
+        leader.notes_agreed = false;
+        (leader.store.begin_extension("0".into(), first.terms())).unwrap();
+        let later = leader.store.add_request(&later).unwrap();
+        leader.store.apply(&[]).unwrap();
+        for step in 0..steps {
+            match step {
+                1 => leader.store.end_extension(later.clone()).unwrap(),
+                _ => while !leader.send(follower, true, now_ms, rng) {},
+            }
+        }
+        let expiry = |it: &Server| it.store.book.shared_terms("0").unwrap().unwrap().expires;
+        let given = expiry(follower);
+        assert!(steps < 3 || given == later.expires, "it was confirmed");
+
+        shop.ledger.now_ms += 60_000;
+        shop.follower = Server::start(Some(shop.leader.back_up()));
+        shop.leader = Server::start(Some(backup));
+        shop.meet();
+        for server in [&shop.leader, &shop.follower] {
+            assert!(expiry(server) >= given, "killed after {steps} steps");
+        }
+    }
+}
+
+#[test]
 fn bare_cursors_hold_only_for_an_account_on_which_release_0_4_0_has_claimed() {
     for earlier in [None, Some(0), Some(1), Some(2)] {
         let (mut ledger, mut server) = (Ledger::new(keys().account()), Server::start(None));

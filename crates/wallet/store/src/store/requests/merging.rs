@@ -5,11 +5,13 @@
 //! But the first verdict on a payment stands, even if the file that prevails is an old one, and so does
 //! a later expiry that both servers once had.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tally_protocol::Hash;
 
 use super::{Judge, stamped};
-use crate::{Book, Error, HeldNote, PaymentRequest, store::write::run};
+use crate::{Book, Error, HeldNote, PaymentRequest, RequestTerms, store::write::run};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct SharedRequest {
@@ -21,6 +23,17 @@ pub(super) struct SharedRequest {
     /// Of a request that has been extended: the latest expiry that the sender's partner is known to have had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agreed_expiry: Option<u64>,
+    /// The sender has begun to extend it, and will send it again when that has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_extending: bool,
+}
+
+/// What one call to copy requests does to later expiries.
+pub(super) struct Extensions {
+    /// Those that are not given out yet, each with the expiry that is.
+    pub open: BTreeMap<String, Option<u64>>,
+    /// Those that both files now have.
+    pub taken: Vec<PaymentRequest>,
 }
 
 /// All that a file holds of a request apart from the ledger.
@@ -54,6 +67,7 @@ impl From<Form> for SharedRequest {
             withdrawn_ms: form.withdrawn_ms,
             was_agreed: false,
             agreed_expiry: None,
+            is_extending: false,
         }
     }
 }
@@ -126,17 +140,41 @@ impl Book {
         Ok(kept.map(Into::into))
     }
 
-    /// The request, if the sender has extended it and this file has that expiry too.
-    pub(super) fn taken_extension(
+    /// The terms that this file has for that request.
+    pub(super) fn own_terms(&self, shared: &SharedRequest) -> Result<Option<RequestTerms>, Error> {
+        Ok(self.made_request(&shared.read()?.0)?.map(|it| it.terms()))
+    }
+
+    /// This file has just merged that form, and had the terms `before`.
+    ///
+    /// A later expiry is given out only once the other file has saved that both had it. Then either
+    /// file can be lost, and the other makes it stand.
+    pub(super) fn follow_extension(
         &self,
         shared: &SharedRequest,
-    ) -> Result<Option<PaymentRequest>, Error> {
-        if shared.agreed_expiry.is_none() {
-            return Ok(None);
+        before: Option<RequestTerms>,
+        extensions: &mut Extensions,
+    ) -> Result<(), Error> {
+        if shared.agreed_expiry.is_none() && extensions.open.is_empty() {
+            return Ok(());
         }
         let (id, theirs) = shared.read()?;
         let own = self.made_request(&id)?;
-        Ok(own.filter(|it| it.terms() == theirs.request.terms()))
+        let Some(own) = own.filter(|it| it.terms() == theirs.request.terms()) else {
+            return Ok(());
+        };
+        let expiry = own.expires.unwrap_or(u64::MAX);
+        let is_saved_there = shared.was_agreed || shared.agreed_expiry >= Some(expiry);
+        let has_ended = is_saved_there && extensions.open.remove(&id).is_some();
+        if has_ended {
+            self.replace_request(&own)?;
+        } else if shared.is_extending && !is_saved_there && before != Some(own.terms()) {
+            extensions.open.insert(id, shared.agreed_expiry);
+        }
+        if has_ended || shared.agreed_expiry.is_some() {
+            extensions.taken.push(own);
+        }
+        Ok(())
     }
 
     /// The id and the payment that settled it, if that is all that this file keeps of the request.

@@ -11,7 +11,10 @@ use rusqlite::{Transaction, TransactionBehavior};
 use serde::{Deserialize, Serialize};
 use tally_protocol::Hash;
 
-use super::{merging::SharedRequest, stamped};
+use super::{
+    merging::{Extensions, SharedRequest},
+    stamped,
+};
 use crate::{
     Book, Error, HeldNote, PaymentRequest, RequestTerms, Store,
     store::{lost::MovedOut, rows::column, write::put},
@@ -22,7 +25,7 @@ const JUDGED_TO: &str = "judged_to";
 /// The partner has taken the requests up to this row.
 const AGREED_ROW: &str = "agreed_request_row";
 const LED_AT: &str = "led_at";
-/// The requests whose extension the partner may lack, each with the expiry that it has.
+/// The requests whose extension the partner's file may not make stand, each with the expiry that it would.
 const EXTENDING: &str = "extending";
 /// The later expiries that both files have had, until [`AGREED_ROW`] covers them. That is saved only now and then.
 const EXTENDED: &str = "extended";
@@ -145,6 +148,7 @@ impl RequestSender {
                 withdrawn_ms: row.get(2)?,
                 was_agreed: to.row <= agreed_row,
                 agreed_expiry: before.max(extended.get(&id).copied()),
+                is_extending: extending.contains_key(&id),
             });
         }
         Ok(RequestChanges {
@@ -171,7 +175,7 @@ impl Copied {
 }
 
 impl Book {
-    /// A request's terms, without any later expiry that the partner may lack.
+    /// A request's terms, without any later expiry that the pair may yet drop.
     pub fn shared_terms(&self, id: &str) -> Result<Option<RequestTerms>, Error> {
         let Some(terms) = self.requested(id)?.and_then(|it| it.terms) else {
             return Ok(None);
@@ -268,7 +272,13 @@ impl Store {
         let book = &self.book;
         let write = Transaction::new_unchecked(&book.connection, TransactionBehavior::Immediate)?;
         let mut extending = book.extending()?;
-        extending.retain(|id, _| Some(id) != request.id.as_ref());
+        let id = request.id.as_deref().unwrap_or_default();
+        if extending.remove(id).is_some()
+            && let Some(own) = book.made_request(id)?
+        {
+            // So that it is sent again, and the partner's extension ends too.
+            book.replace_request(&own)?;
+        }
         put(&write, EXTENDING, &extending)?;
         book.note_extended(&[request])?;
         Ok(write.commit()?)
@@ -315,17 +325,26 @@ impl Store {
                 changes.judged_to_ms
             };
             reopened = book.take_closings(&changes.closed, judged_to_ms)?;
-            let mut extensions = Vec::new();
+            let open = book.extending()?;
+            let mut extensions = Extensions {
+                open: open.clone(),
+                taken: Vec::new(),
+            };
             for request in &changes.requests {
+                let before = request.is_extending.then(|| book.own_terms(request));
+                let before = before.transpose()?.flatten();
                 if prevails {
                     book.yield_to(request)?;
                 } else {
                     kept.extend(book.consider(request, judged_to_ms, now_ms)?);
                     closed.extend(book.closing_of(request)?);
                 }
-                extensions.extend(book.taken_extension(request)?);
+                book.follow_extension(request, before, &mut extensions)?;
             }
-            book.note_extended(&extensions)?;
+            book.note_extended(&extensions.taken)?;
+            if extensions.open != open {
+                put(&write, EXTENDING, &extensions.open)?;
+            }
             cursor.clone_from(&changes.to);
             put(&write, COPIED, &cursor)?;
             write.commit()?;
