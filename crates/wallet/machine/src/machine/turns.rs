@@ -4,7 +4,7 @@
 //!   device has lost to it, it makes way until that one has committed.
 //! - Of two that watch, the one that sees the other claim stands by, until notes are left waiting.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, mem, ops::RangeInclusive, time::Duration};
 
 use tally_api::{Call, LostRace};
 use tally_kernel::{AccountState, Salt};
@@ -29,6 +29,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(125);
 const SHORTEST_PAUSE: Duration = PROOF.saturating_mul(4);
 /// Enough for the slowest link. A note that its sender can take back sooner is claimed regardless.
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+/// For a device that waits for a person or a slow signer. A pause ends when the other device commits, so
+/// only one that never does costs all of it.
+const SIGNERS_PAUSE: RangeInclusive<Duration> = Duration::from_secs(60)..=Duration::from_secs(300);
 /// A device that has lost once may have left since. It holds up another for no longer at a time.
 const PAUSE_ON_TRUST: Duration = Duration::from_secs(2);
 /// A minute of transactions, at one in each block.
@@ -189,6 +192,8 @@ impl Step<'_> {
 
     /// Call it once the receipt that `races` came with has been settled.
     pub fn make_way_for(&mut self, races: &[LostRace]) {
+        let rules = self.core.progress.rules.as_ref();
+        let may_be_a_veto = rules.is_some_and(|it| it.counters.recovery.is_some());
         for race in races {
             let Some(won_at) = self.won_against_another_device(race) else {
                 continue;
@@ -200,10 +205,14 @@ impl Step<'_> {
             if self.now > turn.keeps_until + LONGEST_PAUSE {
                 turn.too_short = Duration::ZERO;
             }
-            let length = length.max(2 * turn.too_short).min(LONGEST_PAUSE);
             let from = self.now.max(turn.keeps_until);
             let is_back = (turn.awaited)
                 .is_some_and(|(nonce, until)| race.nonce >= nonce && self.now <= until);
+            // No link explains such a loser. And a veto is worth more than the claims that wait for it.
+            let length = match is_back && (2 * turn.too_short > LONGEST_PAUSE || may_be_a_veto) {
+                true => (2 * turn.too_short).clamp(*SIGNERS_PAUSE.start(), *SIGNERS_PAUSE.end()),
+                false => length.max(2 * turn.too_short).min(LONGEST_PAUSE),
+            };
             turn.awaited = Some((self.core.nonce(), from + length + LONGEST_PAUSE));
             turn.pause = Some(Pause {
                 nonce: race.nonce,

@@ -73,12 +73,23 @@ fn beside_a_busy_till(
     cancels: bool,
 ) -> Option<Result<(), Failure>> {
     let mut world = World::new();
-    let (mut owner, kit) = Owner::new(&mut world, takes);
-    let (mut till, mut crowd) = (world.join(&kit, TILL), world.device(1));
+    let (owner, kit) = Owner::new(&mut world, takes);
+    let till = world.join(&kit, TILL);
+    race(&mut world, (owner, till), listens, cancels, 90 * SECOND)
+}
+
+fn race(
+    world: &mut World,
+    (mut owner, mut till): (Owner, Device),
+    listens: bool,
+    cancels: bool,
+    time: Duration,
+) -> Option<Result<(), Failure>> {
+    let mut crowd = world.device(1);
     till.set_watching(true);
     owner.device.set_watching(listens);
     owner.device.set_following(listens);
-    for block in 0..720 {
+    for block in 0..time.as_millis() / BLOCK.as_millis() {
         if block == 16 {
             world.order(&mut owner.device, "k", Action::Govern(Governance::Veto));
         }
@@ -89,7 +100,7 @@ fn beside_a_busy_till(
             world.tap(&mut crowd, &block.to_string(), till.address(), 1);
         }
         world.exchange(&mut crowd);
-        owner.step(&mut world);
+        owner.step(world);
         world.run(1, &mut [&mut till]);
         if let Some(outcome) = owner.device.outcome("k") {
             return Some(outcome.map(drop));
@@ -108,10 +119,46 @@ fn a_busy_till_makes_way_for_an_owner_who_takes_seconds_to_sign() {
 }
 
 #[test]
-#[should_panic(expected = "the veto has not committed")]
 fn a_busy_till_makes_way_for_an_owner_who_takes_twenty_seconds_to_sign() {
-    let outcome = beside_a_busy_till(20 * SECOND, true, false);
-    assert!(outcome.is_some(), "the veto has not committed");
+    assert_eq!(beside_a_busy_till(20 * SECOND, true, false), Some(Ok(())));
+}
+
+#[test]
+fn a_busy_till_makes_way_for_a_veto_that_takes_most_of_a_minute_to_sign() {
+    for listens in [false, true] {
+        let mut world = World::new();
+        let (owner, kit) = Owner::new(&mut world, 50 * SECOND);
+        world.start_recovery(&kit);
+        let till = world.join(&kit, TILL);
+        let outcome = race(&mut world, (owner, till), listens, false, 120 * SECOND);
+        assert_eq!(outcome, Some(Ok(())), "{listens}");
+    }
+}
+
+#[test]
+fn a_signer_that_never_answers_stops_a_till_for_a_minute_at_most() {
+    let mut world = World::new();
+    let (mut owner, kit) = Owner::new(&mut world, 3600 * SECOND);
+    let (mut till, mut crowd) = (world.join(&kit, TILL), world.device(1));
+    till.set_watching(true);
+    owner.device.set_watching(true);
+    owner.device.set_following(true);
+    world.order(&mut owner.device, "k", Action::Govern(Governance::Veto));
+    let (mut balance, mut claimed_at, mut longest) = (0, world.now, Duration::ZERO);
+    for block in 0..2400 {
+        if block % 8 == 0 {
+            world.tap(&mut crowd, &block.to_string(), till.address(), 1);
+        }
+        world.exchange(&mut crowd);
+        owner.step(&mut world);
+        world.run(1, &mut [&mut till]);
+        if std::mem::replace(&mut balance, till.balance()) != balance {
+            claimed_at = world.now;
+        }
+        longest = longest.max(world.now - claimed_at);
+    }
+    assert!(longest < 62 * SECOND, "{longest:?}");
+    assert!(world.now - claimed_at < 2 * SECOND);
 }
 
 #[test]
