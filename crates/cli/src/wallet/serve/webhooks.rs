@@ -9,20 +9,24 @@ mod place;
 use std::{
     net::IpAddr,
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use aws_lc_rs::hmac;
 use base64::{Engine, prelude::BASE64_STANDARD};
-use reqwest::{Client, ClientBuilder, Url, dns, header::CONTENT_TYPE, redirect::Policy};
+use reqwest::{
+    Client, ClientBuilder, StatusCode, Url, dns,
+    header::{CONTENT_TYPE, RETRY_AFTER},
+    redirect::Policy,
+};
 use serde_json::{Value, json};
 use tally_client::names;
 use tally_node::{
     Secret,
     metrics::{counter_with, gauge},
 };
-use tally_timing::{RETRY_PAUSE, backoff};
+use tally_timing::{RETRY_PAUSE, backoff, unix_time};
 use tally_wallet::{Book, Error, Incoming, OpenWallet};
 use tokio::{
     sync::mpsc,
@@ -48,6 +52,16 @@ const BYTES_A_POST: usize = 20_000;
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// A receiver's `Retry-After` is heeded up to this, so that a slip of its own stops no shop for days.
+const LONGEST_ASKED_PAUSE: Duration = Duration::from_secs(600);
+
+/// Why a post was not taken.
+struct Failure {
+    why: anyhow::Error,
+    /// The receiver may take a smaller one.
+    was_too_much: bool,
+    asked_pause: Duration,
+}
 
 struct Names;
 
@@ -65,6 +79,8 @@ pub struct Webhook {
     key: hmac::Key,
     place: Place,
     names_payers: bool,
+    /// It is halved after a post that was too much, and grows by one after a full one that was taken quickly.
+    payments_a_post: usize,
 }
 
 /// Refuses a URL that strangers could listen in on.
@@ -105,6 +121,7 @@ impl Webhook {
             url,
             client: client.timeout(ANSWER_WITHIN).build()?,
             names_payers,
+            payments_a_post: PAYMENTS_A_POST,
             key: hmac::Key::new(hmac::HMAC_SHA256, &secret),
             place: Place::read(cursor_file)?,
         })
@@ -158,15 +175,19 @@ impl Webhook {
             };
             let round = self.place.begin_round(next, data.is_empty()).await?;
             let ends_at = Instant::now() + LONGEST_ROUND;
-            for payments in posts_of(&data) {
+            let mut rest = &data[..];
+            loop {
+                let payments = first_post_of(rest, self.payments_a_post);
                 let cursor = payments.last().map_or(next, |it| it.cursor);
                 let event = json!({"type": kind, "payments": payments, "cursor": cursor});
                 tell_partner(&self.place);
                 // A restart may cut the same round into other posts.
                 let id = format!("{round}_{:x}_{cursor:x}", self.place.taken);
-                self.post_until_taken(&id, &event).await;
-                self.place.taken = cursor;
-                if Instant::now() > ends_at {
+                if !self.post_or_pause(&id, &event, payments.len()).await {
+                    continue;
+                }
+                (self.place.taken, rest) = (cursor, &rest[payments.len()..]);
+                if rest.is_empty() || Instant::now() > ends_at {
                     break;
                 }
             }
@@ -196,7 +217,8 @@ impl Webhook {
         Ok(payments)
     }
 
-    async fn post_until_taken(&self, id: &str, event: &Value) {
+    /// Says whether the receiver has taken the post, which has so many `payments`.
+    async fn post_or_pause(&mut self, id: &str, event: &Value, payments: usize) -> bool {
         let in_a_row = gauge("wallet_webhook_failures", "Posts that have failed in a row");
         let count = |result| {
             counter_with(
@@ -206,24 +228,28 @@ impl Webhook {
             )
             .inc()
         };
-        while let Err(why) = self.post(id, event.to_string()).await {
-            let failures = in_a_row.inc() as u32 + 1;
-            count("failed");
-            eprintln!("the webhook failed, and is tried again: {why:#}");
-            sleep(backoff(
-                FIRST_PAUSE,
-                LONGEST_PAUSE,
-                failures,
-                rand::random(),
-            ))
-            .await;
+        let began = Instant::now();
+        let Err(failure) = self.post(id, event.to_string()).await else {
+            let has_room = payments == self.payments_a_post && began.elapsed() < ANSWER_WITHIN / 2;
+            self.payments_a_post =
+                PAYMENTS_A_POST.min(self.payments_a_post + usize::from(has_room));
+            in_a_row.set(0);
+            count("delivered");
+            return true;
+        };
+        if failure.was_too_much {
+            self.payments_a_post = (payments / 2).max(1);
         }
-        in_a_row.set(0);
-        count("delivered");
+        let failures = in_a_row.inc() as u32 + 1;
+        count("failed");
+        eprintln!("the webhook failed, and is tried again: {:#}", failure.why);
+        let pause = backoff(FIRST_PAUSE, LONGEST_PAUSE, failures, rand::random());
+        sleep(pause.max(failure.asked_pause)).await;
+        false
     }
 
-    async fn post(&self, id: &str, body: String) -> Result<()> {
-        let now = UNIX_EPOCH.elapsed()?.as_secs();
+    async fn post(&self, id: &str, body: String) -> Result<(), Failure> {
+        let now = unix_time().as_secs();
         let signature = hmac::sign(&self.key, format!("{id}.{now}.{body}").as_bytes());
         let post = (self.client.post(self.url.clone()))
             .header(CONTENT_TYPE, "application/json")
@@ -233,34 +259,42 @@ impl Webhook {
                 "webhook-signature",
                 format!("v1,{}", BASE64_STANDARD.encode(signature)),
             );
-        // The URL may hold a secret of the receiver's.
-        let status = post
-            .body(body)
-            .send()
-            .await
-            .map_err(reqwest::Error::without_url)?
-            .status();
-        ensure!(status.is_success(), "it answered {status}");
-        Ok(())
+        let answer = post.body(body).send().await.map_err(|error| Failure {
+            was_too_much: error.is_timeout() && !error.is_connect(),
+            asked_pause: Duration::ZERO,
+            // The URL may hold a secret of the receiver's.
+            why: error.without_url().into(),
+        })?;
+        let status = answer.status();
+        if status.is_success() {
+            return Ok(());
+        }
+        let asked_s =
+            (answer.headers().get(RETRY_AFTER)).and_then(|it| it.to_str().ok()?.parse().ok());
+        Err(Failure {
+            why: anyhow!("it answered {status}"),
+            was_too_much: matches!(
+                status,
+                StatusCode::PAYLOAD_TOO_LARGE
+                    | StatusCode::REQUEST_TIMEOUT
+                    | StatusCode::GATEWAY_TIMEOUT
+            ),
+            asked_pause: match status {
+                // It wants no more, but to stop would lose payments for a receiver that comes back.
+                StatusCode::GONE => LONGEST_ASKED_PAUSE,
+                _ => Duration::from_secs(asked_s.unwrap_or(0)).min(LONGEST_ASKED_PAUSE),
+            },
+        })
     }
 }
 
-/// At least one, which may be empty.
-fn posts_of(mut payments: &[Incoming]) -> Vec<&[Incoming]> {
-    let mut posts = Vec::new();
-    while posts.is_empty() || !payments.is_empty() {
-        let mut bytes = 0;
-        let fits = |payment: &&Incoming| {
-            let is_first = bytes == 0;
-            bytes += json!(payment).to_string().len() + 1;
-            is_first || bytes <= BYTES_A_POST
-        };
-        let count = payments
-            .iter()
-            .take(PAYMENTS_A_POST)
-            .take_while(fits)
-            .count();
-        posts.extend(payments.split_off(..count));
-    }
-    posts
+/// It is empty only if `payments` is.
+fn first_post_of(payments: &[Incoming], most: usize) -> &[Incoming] {
+    let mut bytes = 0;
+    let fits = |payment: &&Incoming| {
+        let is_first = bytes == 0;
+        bytes += json!(payment).to_string().len() + 1;
+        is_first || bytes <= BYTES_A_POST
+    };
+    &payments[..payments.iter().take(most).take_while(fits).count()]
 }

@@ -202,3 +202,48 @@ async fn an_id_never_comes_again_with_other_payments() {
     assert_ne!(posts[0].1["cursor"], posts[1].1["cursor"]);
     assert_ne!(posts[0].0, posts[1].0);
 }
+
+#[tokio::test]
+async fn a_backlog_drains_in_posts_that_its_receiver_can_take_and_when_it_asks_for_them() {
+    let (town, issuer) = Town::start().await;
+    let (shop, payer) = (town.person("shop").await, issuer.open().await);
+    let to = shop.address.parse().unwrap();
+    let action = |amount| tally_wallet::Action::Pay(tally_wallet::Payment::new(to, amount));
+    let orders = (1..=40).map(|it: u64| (it.into(), action(it))).collect();
+    payer.order_all(orders).await.unwrap();
+    shop.json(&["claim"]).await;
+
+    // It never answers a post of over 30, and refuses one of over 10.
+    let (posted, mut posts) = mpsc::unbounded_channel();
+    let take = async move |body: String| {
+        let mut event: Value = serde_json::from_str(&body).unwrap();
+        let payments = event["payments"].take().as_array().unwrap().clone();
+        let count = payments.len();
+        _ = posted.send((std::time::Instant::now(), payments));
+        match count {
+            31.. => std::future::pending().await,
+            11.. => (StatusCode::PAYLOAD_TOO_LARGE, [("retry-after", "3")]),
+            _ => (StatusCode::OK, [("retry-after", "0")]),
+        }
+    };
+    let routes = axum::Router::new().route("/", axum::routing::post(take));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let _server = Server::start_with(&shop, &["--webhook", &url]).await;
+    let (mut amounts, mut not_before) = (Vec::new(), None);
+    let drain = async {
+        while amounts.len() < 40 {
+            let (at, payments) = posts.recv().await.unwrap();
+            assert!(not_before <= Some(at));
+            match payments.len() {
+                31.. => {}
+                11.. => not_before = Some(at + std::time::Duration::from_secs(3)),
+                _ => amounts.extend(payments.iter().map(|it| it["amount"].as_u64().unwrap())),
+            }
+        }
+    };
+    timeout(PATIENCE, drain).await.unwrap();
+    amounts.sort_unstable();
+    assert_eq!(amounts, Vec::from_iter(1..=40));
+}
