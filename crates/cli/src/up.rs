@@ -59,7 +59,10 @@ pub async fn run(args: Args) -> Result<()> {
     let shutdown = process::shutdown_token()?;
     let _lock = lock(&args.dir)?;
     let named_page = args.page.map(tally_node::bind).transpose()?;
-    let cluster = open_or_create(&args)?;
+    let mut cluster = open_or_create(&args)?;
+    for node in cluster.leave_out_nodes_elsewhere().await {
+        println!("{node} runs elsewhere, so this command does not start it.");
+    }
     cluster.operator().renew_expiring()?;
     cluster.operator().update_all_contacts()?;
     let page = named_page.map_or_else(|| bind_page(&args.dir), Ok)?;
@@ -193,7 +196,8 @@ fn open_or_create(args: &Args) -> Result<LocalCluster> {
 
 /// Done at every start, so that leaving out `--public-host` closes the gateways again.
 fn expose_gateways(cluster: &LocalCluster, public_host: Option<&str>) -> Result<()> {
-    for place in cluster.operator().layout().of(Role::Gateway) {
+    for node in cluster.nodes_of(Role::Gateway) {
+        let place = cluster.operator().layout().place(node)?;
         let place = public_host.map_or(Ok(place.clone()), |host| place.on_host(host))?;
         let mut folder = cluster.folder(place.node)?;
         folder.config.listen = place.port.map(|port| place.listen_on(port));

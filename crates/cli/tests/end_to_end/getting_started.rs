@@ -368,3 +368,31 @@ async fn up_keeps_its_provers_until_its_gateways_have_stopped() {
     };
     assert!(last_word("gateway") < last_word("prover"));
 }
+
+#[tokio::test]
+async fn up_starts_again_beside_nodes_that_were_issued_for_other_hosts() {
+    let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
+    let [dir, away] = ["net", "away"].map(|it| scratch.path().join(it));
+    let up = Up::start(&dir).await;
+    let _ports = LocalCluster::open(TALLY.as_ref(), &dir).unwrap();
+    let issue = ["credential", "issue", "prover", "--dir", text(&dir)];
+    // One already runs, and one has its folder elsewhere.
+    for how in [
+        &["--host", "127.0.79.41"][..],
+        &["--host", "127.0.79.42", "--out", text(&away)],
+    ] {
+        let issued = Command::new(TALLY).args(issue).args(how).output().await;
+        Ran(issued.unwrap()).success();
+    }
+    let other = LocalCluster::open(TALLY.as_ref(), &dir).unwrap();
+    other.start(Peer::prover(1)).unwrap();
+    other.wait_ready(&[Peer::prover(1)]).await.unwrap();
+    up.ctrl_c().await;
+
+    let up = Up::start(&dir).await;
+    for command in &up.commands {
+        shell(command).await;
+    }
+    up.ctrl_c().await;
+    assert!(other.pid(Peer::prover(1)).is_some());
+}

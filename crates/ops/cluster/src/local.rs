@@ -43,6 +43,8 @@ pub struct Exit {
 pub struct LocalCluster {
     program: PathBuf,
     operator: Operator,
+    /// The nodes that something else runs.
+    elsewhere: Vec<Peer>,
     processes: Mutex<BTreeMap<Peer, Process>>,
     exits: Mutex<Vec<Exit>>,
     _ports: Reservations,
@@ -91,6 +93,7 @@ impl LocalCluster {
         Ok(Self {
             program: program.to_owned(),
             operator,
+            elsewhere: Vec::new(),
             processes,
             exits,
             _ports: ports,
@@ -118,11 +121,26 @@ impl LocalCluster {
     }
 
     pub fn nodes(&self) -> Vec<Peer> {
-        self.operator.layout().nodes().collect()
+        let nodes = self.operator.layout().nodes();
+        nodes.filter(|it| !self.elsewhere.contains(it)).collect()
+    }
+
+    /// From now on it leaves alone each node whose folder is somewhere else, or that already runs.
+    /// It gives those. Replicas are never left out.
+    pub async fn leave_out_nodes_elsewhere(&mut self) -> &[Peer] {
+        let is_elsewhere = async |place: &Place| {
+            let is_here = self.folder_path(place.node).exists();
+            (!is_here || self.status(place.node).await.is_ok()).then_some(place.node)
+        };
+        let places = self.operator.layout().0.iter();
+        let others = places.filter(|it| it.node.role != Role::Replica);
+        let elsewhere = join_all(others.map(is_elsewhere)).await;
+        self.elsewhere = elsewhere.into_iter().flatten().collect();
+        &self.elsewhere
     }
 
     pub fn nodes_of(&self, role: Role) -> Vec<Peer> {
-        let nodes = self.operator.layout().nodes();
+        let nodes = self.nodes().into_iter();
         nodes.filter(|node| node.role == role).collect()
     }
 
