@@ -1,4 +1,4 @@
-# caveat-2: A loss of blocks gave removed keys their power back (open)
+# caveat-2: A loss of blocks gave removed keys their power back (in part)
 
 **Found by** a model that tested the manual's caveats.
 
@@ -35,3 +35,22 @@ The first two harm accounts that the old bug left alone, and the attempt never s
 **What a next attempt at the rest needs.** An order for a policy must be bound to the policy that it was made from. A rotation must be told apart from a removal, and a redo from an owner's own change. Only a resume that holds such accounts could stop a quick thief, and that needs a public mark on every change of keys, kept outside the lost blocks.
 
 **Test.** A case among [the known issues](../../docs/known-issues.md).
+
+## Second attempt: a device repeats only its own steps
+
+The first attempt compared whole policies, and guessed from them what somebody had meant. Now a device keeps the keys that its own orders have removed, until it reads a later policy that lets one in again. If such a key is back, it orders the present policy without it. The lost rotation is made again as in the first attempt, since none of the five bugs was in that part.
+
+| Earlier bug | Now |
+|---|---|
+| walnut-1 | The order is bound to the policy that it was made from, and that is checked whenever it is built. It is then made anew from the newer one |
+| walnut-2 | Only this device's own `policy set` counts, and no rotation does |
+| walnut-3 | The veto has its own order, which passes a freeze |
+| walnut-4 | Removals are changes, so two devices' add up in any order |
+| walnut-5 | It remains: a device that never saw its removal undone makes it again. That gives nobody any power, and letting the key in once more ends it |
+
+**Not chosen.** Setting the device's own lost policy again, whole, would bring back a clerk whom another device had removed in the same lost blocks.
+
+**What is left.** A thief who is quicker than the owner's device still wins, and that is now the known issue's case. Lowered limits, a first policy, a removal that needs approvals and one that 0.6.0 made are not made again.
+A rotation that is made again keeps its label. If the chain had been restored before that rotation too, a wallet of 0.6.0 does not try that label's epoch, so it needs an update to restore the account.
+
+**Test.** [shutouts.rs](../../crates/wallet/machine/tests/machine/succession/shutouts.rs) has walnut-1, 2 and 4, and [safeguards.rs](../../crates/cli/tests/end_to_end/wallets/safeguards.rs) has the three thieves and walnut-3 on real processes.

@@ -1,11 +1,11 @@
 """Three owners shut a thief out: by a new policy, by a veto, and by a rotation. Those blocks are
-lost, and the operator resumes. Each owner's wallet is then online for 20 s, before any thief
-moves. `--control` takes the snapshot after the three steps."""
+lost, and the operator resumes. The thieves move before any owner's wallet is online.
+`--control` takes the snapshot after the three steps."""
 
 import time
 
 from labs.caveat_net import main, role
-from labs.common import CONTROL, say
+from labs.common import CONTROL
 
 
 def case(net):
@@ -28,12 +28,7 @@ def case(net):
     CONTROL and net.snapshot()
     net.bank("mint", 1)
     net.lose_blocks()
-    for owner in shop, ann, bo:
-        say(owner.name, "is told:", owner("balance").text.split("}", 1)[1][:400])
-    watchers = [it.spawn("watch") for it in (shop, ann, bo)]
     time.sleep(20)
-    for it in watchers:
-        it.terminate()
     heir.attempt("recover", "finish", stdin=heir.phrase)
     thieves = {
         "the removed clerk": (clerk, 100),
@@ -47,7 +42,7 @@ def case(net):
     ]
     return (
         paid,
-        f"after the owners had been online, {fence.worth()} of 123 was sent away, by: "
+        f"before the owners were online, {fence.worth()} of 123 was sent away, by: "
         f"{', '.join(paid) or 'nobody'}",
     )
 

@@ -275,6 +275,16 @@ pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
             "If only a claim or a reclaim was lost, the other party can take that money. The wallet claims it again. A reclaim is yours to repeat."
         );
     }
+    if (lost.iter()).any(|it| {
+        matches!(
+            it.kind,
+            tally_wallet::Kind::Governed | tally_wallet::Kind::Rotated
+        )
+    }) {
+        eprintln!(
+            "The wallet vetoes, removes keys and rotates again where it had done so. Check `policy show` for the rest."
+        );
+    }
     let name = |what: &str, keys: &[Key]| {
         if !keys.is_empty() {
             let first = &keys[..keys.len().min(NAMED)];

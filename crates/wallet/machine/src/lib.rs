@@ -14,7 +14,7 @@ mod subject;
 pub use allowance::Allowance;
 pub use governance::{
     Approvals, Certificate, DocumentError, Governance, KeyBox, Kit, PROPOSAL_LIFE_MS, PolicyTerms,
-    Proposed, RecoveryRequest, Succession,
+    Proposed, RecoveryRequest, Shutouts, Succession,
 };
 pub use holds::{Authorisation, Capture, MAX_PERIODS, Period, Schedule, hold_id};
 pub use keys::{Generation, Keys, Origin, PhraseError, Seed, ViewKey, ViewKeyError, new_phrase};

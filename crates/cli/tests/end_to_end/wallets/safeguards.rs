@@ -135,3 +135,85 @@ async fn a_frozen_accounts_lost_veto_that_expires_is_made_again_by_an_open_walle
     let has_vetoed = async || count(Status::Committed).filter(|it| *it > before);
     eventually("a veto commits", has_vetoed).await;
 }
+
+#[tokio::test]
+async fn a_removed_key_a_vetoed_heir_and_a_stolen_phone_stay_out_after_a_loss_of_blocks() {
+    let (town, bank) = Town::start().await;
+    let [shop, ann, bo] = [
+        town.funded(&bank, "shop", 100).await,
+        town.funded(&bank, "ann", 100).await,
+        town.funded(&bank, "bo", 100).await,
+    ];
+    let (clerk, key) = town.member("clerk", &shop).await;
+    let me = json!({"name": "me", "power": "govern", "keys": ["self"]});
+    let clerks = json!({"name": "clerk", "power": "pay", "keys": [key]});
+    let kit = town.rule(&shop, json!({"roles": [me, clerks]})).await;
+    town.with_phrase(&clerk, &["join", &kit]).await;
+    let stolen = [
+        town.restore("shop's", &shop).await,
+        town.restore("bo's", &bo).await,
+    ];
+    let heir = town.start_a_recovery(&ann).await;
+    town.back_up().await;
+
+    let alone = town.write("alone.json", json!({"roles": [me]}).to_string());
+    shop.json(&["policy", "set", &alone]).await;
+    // Any transaction of a governing key is a veto.
+    ann.pay(&bank, 1, &[]).await;
+    for owner in [&shop, &bo] {
+        assert_eq!(
+            owner.answer_to_phrase(&["rotate"]).await["status"],
+            "committed"
+        );
+    }
+    town.lose_every_disk().await;
+    for owner in [&shop, &ann, &bo] {
+        owner.json(&["balance"]).await;
+    }
+
+    assert_eq!(
+        heir.answer_to_phrase(&["recover", "finish"]).await["code"],
+        "vetoed"
+    );
+    for thief in stolen.iter().chain([&clerk]) {
+        assert_eq!(
+            thief.refusal_code(&["pay", &bank.address, "1"]).await,
+            "locked_out"
+        );
+    }
+    for (owner, name) in [(&shop, "new shop"), (&bo, "new bo")] {
+        let restored = town.restore(name, owner).await;
+        restored.pay(&bank, 100, &[]).await;
+        let roles = &restored.json(&["policy", "show"]).await["policy"]["roles"];
+        assert_eq!(roles.as_array().unwrap().len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_frozen_account_vetoes_at_once_and_removes_its_key_again_at_the_thaw() {
+    let (town, bank) = Town::start().await;
+    let owner = town.funded(&bank, "owner", 100).await;
+    let heir = town.start_a_recovery(&owner).await;
+    town.back_up().await;
+    let me = json!({"name": "me", "power": "govern", "keys": ["self"]});
+    let alone = town.write("alone.json", json!({"roles": [me]}).to_string());
+    owner.json(&["policy", "set", &alone]).await;
+    town.lose_every_disk().await;
+    (town
+        .network
+        .tally(&["control", "freeze", &owner.address])
+        .await)
+        .success();
+    owner.run(&["balance"]).await;
+    let finish = heir.answer_to_phrase(&["recover", "finish"]).await;
+    assert_eq!(finish["code"], "vetoed");
+
+    (town
+        .network
+        .tally(&["control", "unfreeze", &owner.address])
+        .await)
+        .success();
+    owner.json(&["balance"]).await;
+    let roles = &owner.json(&["policy", "show"]).await["policy"]["roles"];
+    assert_eq!(roles.as_array().unwrap().len(), 1);
+}

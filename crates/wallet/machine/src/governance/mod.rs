@@ -3,6 +3,7 @@
 mod kit;
 mod proposal;
 mod recovery;
+mod shutouts;
 mod succession;
 mod text;
 
@@ -17,6 +18,7 @@ pub use self::{
     kit::{KeyBox, Kit},
     proposal::{Approvals, PROPOSAL_LIFE_MS, Proposed},
     recovery::RecoveryRequest,
+    shutouts::Shutouts,
     succession::Succession,
 };
 

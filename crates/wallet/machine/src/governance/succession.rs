@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{CheckedRecord, Recovery, SignerKey};
 use tally_protocol::PublicKey;
 
-use crate::{Action, Governance, Keys, Progress};
+use super::shutouts::Rotation;
+use crate::{Action, Governance, Keys, Progress, Shutouts};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Succession {
@@ -19,6 +20,9 @@ pub struct Succession {
     heir: Option<SignerKey>,
     /// The recoveries that a governing key has ended, even in blocks that were lost.
     vetoed: Vec<Recovery>,
+    /// A store keeps these apart, so that the rest has the form that it had in 0.6.0.
+    #[borsh(skip)]
+    pub shutouts: Shutouts,
 }
 
 pub(crate) static UNCHANGED: Succession = Succession {
@@ -26,11 +30,12 @@ pub(crate) static UNCHANGED: Succession = Succession {
     retired: BTreeSet::new(),
     heir: None,
     vetoed: Vec::new(),
+    shutouts: Shutouts::NONE,
 };
 
 impl Progress {
     /// The keys of the policy, or a plain account's one, as far as a phrase can give them.
-    fn named_keys(&self) -> BTreeSet<PublicKey> {
+    pub(crate) fn named_keys(&self) -> BTreeSet<PublicKey> {
         let Some(rules) = &self.rules else {
             return self.state.iter().map(|it| it.owner).collect();
         };
@@ -118,9 +123,22 @@ impl Succession {
         }
     }
 
-    /// What still holds when the wallet forgets the chain that it has read.
-    pub(crate) fn after_a_loss(&self) -> Self {
+    /// What still holds when the wallet forgets the chain that it has read, up to `progress`.
+    pub(crate) fn after_a_loss(&self, keys: &Keys, progress: &Progress) -> Self {
+        let mut shutouts = self.shutouts.clone();
+        let named = progress.named_keys();
+        // The rotation of an earlier loss may be a later one, and not made again yet.
+        if let Some(order) = named.iter().find_map(|it| keys.own_rotation_to(it))
+            && (shutouts.rotation.as_ref()).is_none_or(|it| it.generation <= progress.generation)
+        {
+            shutouts.rotation = Some(Rotation {
+                order: order.clone(),
+                generation: progress.generation,
+                retired: self.retired.clone(),
+            });
+        }
         Self {
+            shutouts,
             vetoed: self.vetoed.clone(),
             ..Self::default()
         }

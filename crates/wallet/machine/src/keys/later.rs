@@ -224,8 +224,34 @@ impl Keys {
     /// Holds that generation, as if its rotation had committed.
     pub(crate) fn take_up(&mut self, rotation: &Key) -> Generation {
         let generation = *self.prepared(rotation).expect("it was drawn");
-        self.later_mut().generations.push(generation);
-        self.newest()
+        let held = &mut self.later_mut().generations;
+        if !held.contains(&generation) {
+            held.push(generation);
+        }
+        let later = held
+            .iter()
+            .rev()
+            .take_while(|it| **it != generation)
+            .count();
+        self.newest() - later as Generation
+    }
+
+    /// The order by which this device's phrase brought in `key`.
+    pub(crate) fn own_rotation_to(&self, key: &PublicKey) -> Option<&Key> {
+        let mut owners = self.later().owners.iter();
+        Some(&owners.find(|it| it.public == *key)?.rotation)
+    }
+
+    /// Lets a lost rotation lead to the same `generation` again, with no seed.
+    pub(crate) fn prepare_again(&mut self, rotation: &Key, generation: Generation, epoch: Epoch) {
+        if let Held::Whole(&generation) = self.held(generation) {
+            let rotation = rotation.clone();
+            self.later_mut().prepared.push(Prepared {
+                rotation,
+                epoch,
+                generation,
+            });
+        }
     }
 
     fn last_drawn(&self, rotation: &Key) -> Option<&Prepared> {
@@ -279,11 +305,11 @@ impl Keys {
     ) -> Option<Generation> {
         let later = self.later();
         let prepared = later.prepared.iter().map(|it| it.generation);
-        // A resume by 0.4.0 made no leap, so a rotation from before it could still commit.
+        // A lost rotation that is made again keeps its label.
         let roots = later
             .lent
             .iter()
-            .flat_map(|seed| [epoch, Epoch(0)].map(|it| it.root(seed)));
+            .flat_map(|seed| (0..=epoch.0).rev().map(|it| Epoch(it).root(seed)));
         let roots = Zeroizing::new(Vec::from_iter(roots));
         let found = prepared
             .chain(later.others(Generation::MAX, &roots))

@@ -339,6 +339,15 @@ impl Step<'_> {
         before.state.get_or_insert(first);
         let mut succession = self.core.succession().clone();
         succession.follow((&before, &self.core.progress), checked, clock_ms);
+        if let Some((old, new)) = before
+            .rules
+            .as_ref()
+            .zip(checked.and_then(|it| it.policy.as_ref()))
+        {
+            let set = Action::Govern(Governance::SetPolicy(PolicyTerms::of(new).into()));
+            let is_own = self.work.orders.any(|it| it.action == set);
+            (succession.shutouts).follow(&old.policy, new, is_own, clock_ms);
+        }
         self.keep_succession(succession);
     }
 

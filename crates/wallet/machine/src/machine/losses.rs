@@ -296,7 +296,7 @@ impl Step<'_> {
         work.mailbox.searches.start_again();
         work.read_everything(self.core);
         self.save(Change::StartOver);
-        self.keep_succession(self.core.succession().after_a_loss());
+        self.keep_succession(self.core.succession().after_a_loss(&self.core.keys, &old));
         self.save_progress();
         self.tell(Event::BlocksLost {
             seen_height: old.seen.height,

@@ -47,6 +47,7 @@ mod roles;
 mod rulebook;
 mod saved;
 mod settle;
+mod shutouts;
 mod stops;
 mod sweeps;
 mod tries;

@@ -1,5 +1,7 @@
 //! Keys keep the power that the policy gives them, through rotations, restores and recoveries.
 
+mod shutouts;
+
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tally_kernel::{Forbidden, Power, Role, SignerKey};

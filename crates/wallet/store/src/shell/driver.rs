@@ -69,6 +69,8 @@ pub(super) struct Driver {
     /// The orders that a loss of blocks has withdrawn, of which the user has not been told.
     pub withdrawn_by_loss: Vec<Key>,
     pub owed_voids: OwedVoids,
+    /// The removals and rotations that this run has ordered again since the last loss of blocks.
+    pub tried_shutouts: Vec<crate::Action>,
     pub expecting: Expecting,
     /// With the time at which it began.
     pub last_cross_check: Option<(Time, AbortHandle)>,
@@ -131,6 +133,7 @@ impl Driver {
             until_written: Vec::new(),
             withdrawn_by_loss: Vec::new(),
             owed_voids: OwedVoids::default(),
+            tried_shutouts: Vec::new(),
             outputs: Outputs::default(),
             inputs,
             queue: VecDeque::new(),

@@ -57,11 +57,12 @@ impl OpenWallet {
         .await
     }
 
-    /// Returns once the ledger has the veto and the voids that it lacked, and the `loss`'s claims of revocable notes
-    /// are made again. An open wallet makes them unasked, so this is for one that is about to close.
+    /// Returns once the ledger has the veto, the removals, the rotation and the voids that it lacked, and the
+    /// `loss`'s claims of revocable notes are made again. An open wallet makes them unasked, so this is for one that is about to close.
     pub async fn make_good(&self, loss: Option<Loss>) -> Result<(), Error> {
         let has_lost = loss.is_some();
         let vetoed = self.outlast_a_lost_veto().await;
+        let shut_out = self.outlast_lost_shutouts().await;
         let voids = self.with(|driver| {
             driver.resume_owed_voids()?;
             let mut keys = mem::take(&mut driver.owed_voids.begun);
@@ -78,7 +79,7 @@ impl OpenWallet {
             let claim = |it: &mut Driver| it.claim_again().map(|()| Wanted::Received);
             self.consume(claim).await?;
         }
-        vetoed
+        vetoed.and(shut_out)
     }
 }
 

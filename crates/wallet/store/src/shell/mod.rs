@@ -18,6 +18,7 @@ mod lists;
 mod live;
 mod losses;
 mod lost_addresses;
+mod lost_shutouts;
 mod lost_vetoes;
 mod note_marks;
 mod options;

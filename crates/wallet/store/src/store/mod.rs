@@ -244,8 +244,11 @@ impl Store {
         let ahead =
             ahead.query_map([progress.cursor.min(progress.old_cursor)], |row| row.get(0))?;
         let succession = self.book.optional_setting("succession")?;
+        let mut succession =
+            succession.unwrap_or_else(|| Succession::inferred(&self.keys, &progress));
+        succession.shutouts = self.book.optional_setting("shutouts")?.unwrap_or_default();
         Ok(Saved {
-            succession: succession.unwrap_or_else(|| Succession::inferred(&self.keys, &progress)),
+            succession,
             keys: self.keys.clone(),
             orders: self.book.pending_orders()?,
             cancels: self.book.sent_cancels()?,
@@ -269,7 +272,10 @@ impl Store {
                     keys = new;
                 }
                 Change::Progress(progress) => mark.progress.clone_from(progress),
-                Change::Succession(succession) => put(&db, "succession", succession)?,
+                Change::Succession(succession) => {
+                    put(&db, "succession", succession)?;
+                    put(&db, "shutouts", &succession.shutouts)?;
+                }
                 Change::Ordered(open) => {
                     let (order, fate) = (&open.order, Fate::pending(open));
                     put_open_order(&db, &order.key, &order.action, fate)?;

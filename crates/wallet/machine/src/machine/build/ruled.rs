@@ -140,6 +140,7 @@ impl Step<'_> {
             Some(Evidence::Refund(it)) => draft.anchor = Some(it.1.clone()),
             Some(Evidence::Sale(_)) | None => {}
         }
+        self.check_removal_is_current(&plan.orders, self.rules_to_build_on().map(|it| &**it))?;
         if plan.governance() == Some(&Governance::Upgrade) && self.rules_to_build_on().is_none() {
             return Err(Forbidden::NothingToUpgrade.into());
         }

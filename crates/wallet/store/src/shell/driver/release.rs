@@ -27,6 +27,9 @@ impl Driver {
 
     fn answer(&mut self, now: Time, event: Event) -> Result<(), Error> {
         let account = self.wallet.account();
+        if let Event::Settled(_) | Event::Failed { .. } | Event::Synced | Event::Reread = event {
+            self.shut_out_if_lost();
+        }
         match event {
             Event::Settled(settled) => self.waiters.end_orders(&settled, |done| {
                 let commit = Commit::new(self.handles.headers.genesis(), &settled, done);
@@ -83,7 +86,7 @@ impl Driver {
             Event::Submitted { .. } => self.waiters.stall.queued(now, Duration::ZERO),
             Event::NeedsSignature(request) => self.ask_signer(request),
             Event::BlocksLost { .. } => {
-                self.outputs.control = Default::default();
+                (self.outputs.control, self.tried_shutouts) = Default::default();
                 self.waiters.blocks_lost();
             }
             // A caller who still waits gives its order again.
