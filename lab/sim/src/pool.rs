@@ -1,5 +1,8 @@
 //! Joins the gateways' routers, the dispatchers and the provers' slots with links.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,9 +21,16 @@ use tally_prover::Engine;
 use tally_prover::slots::{self, Connection, Slots};
 use tally_timing::PROOF;
 
-use crate::network::{Act, LinkId, Network, Node};
+use crate::network::{Act, Kind, LinkId, Network, Node};
 use crate::setting::{DISPATCHERS, Setting, millis, pick};
 use crate::world::World;
+
+/// What a dispatcher has last told the others, and its link to each.
+#[derive(Default)]
+struct News {
+    status: wire::Status,
+    links: BTreeMap<usize, LinkId>,
+}
 
 pub struct Prover {
     pub key: PublicKey,
@@ -88,19 +98,21 @@ impl World {
                 world.dial_as_gateway(index, to);
                 Ok(())
             });
-            world.net.send(link, node, "joins", move |world| {
+            world.net.send(link, node, Kind::Jobs.bare(), move |world| {
                 (0..2)
                     .for_each(|lane| world.dispatchers[to].handle_gateway_joined(2 * link + lane));
                 world.close_if_lost(to, link);
-                world.net.send(link, far_end, "", move |world| {
-                    world.gateways[index].pool_links.insert(to, link);
-                    (world.gateways[index].router).handle_connected(
-                        world.net.now,
-                        to as u32,
-                        index == to,
-                    );
-                    Ok(())
-                });
+                world
+                    .net
+                    .send(link, far_end, Kind::Proofs.bare(), move |world| {
+                        world.gateways[index].pool_links.insert(to, link);
+                        (world.gateways[index].router).handle_connected(
+                            world.net.now,
+                            to as u32,
+                            index == to,
+                        );
+                        Ok(())
+                    });
                 Ok(())
             });
             Ok(())
@@ -132,14 +144,15 @@ impl World {
                     let Some(&link) = links.get(&to) else {
                         continue;
                     };
-                    self.net.send(link, node, "", move |world| {
-                        (world.dispatchers[to]).handle_gateway_message(
-                            world.net.now,
-                            2 * link + lane as u64,
-                            message,
-                        );
-                        Ok(())
-                    });
+                    self.net
+                        .send(link, node, Kind::Jobs.of(&message), move |world| {
+                            (world.dispatchers[to]).handle_gateway_message(
+                                world.net.now,
+                                2 * link + lane as u64,
+                                message,
+                            );
+                            Ok(())
+                        });
                 }
                 router::Output::Reset { dispatcher } => {
                     self.net.note(node, "dispatchers left");
@@ -155,11 +168,44 @@ impl World {
     }
 
     pub fn start_dispatcher(&mut self, index: usize) {
+        let news = Rc::new(RefCell::new(News::default()));
+        for to in (0..self.setting.dispatchers).filter(|it| *it != index) {
+            self.dial_as_dispatcher(index, to, news.clone());
+        }
         self.net.every(Node::Dispatcher(index), TICK, move |world| {
             world.dispatchers[index].handle_tick(world.net.now);
+            if let Some(status) = world.dispatchers[index].poll_news(world.net.now) {
+                news.borrow_mut().status = status;
+                for (&to, &link) in &news.borrow().links {
+                    world.tell_news(index, to, link, status);
+                }
+            }
             Ok(())
         });
         (0..self.replicas.len()).for_each(|replica| self.follow_headers(index, replica));
+    }
+
+    fn dial_as_dispatcher(&mut self, index: usize, to: usize, news: Rc<RefCell<News>>) {
+        let node = Node::Dispatcher(index);
+        self.redial(node, move |world| {
+            let again = news.clone();
+            let link = (world.net).open(node, Node::Dispatcher(to), SILENCE, move |world| {
+                world.dial_as_dispatcher(index, to, again);
+                Ok(())
+            });
+            news.borrow_mut().links.insert(to, link);
+            world.tell_news(index, to, link, news.borrow().status);
+            Ok(())
+        });
+    }
+
+    fn tell_news(&mut self, index: usize, to: usize, link: LinkId, status: wire::Status) {
+        let (node, message) = (Node::Dispatcher(index), Kind::Probe.of(&status));
+        self.net.send(link, node, message, move |world| {
+            world.close_if_lost(to, link);
+            world.dispatchers[to].handle_news(2 * link, index as u32, status);
+            Ok(())
+        });
     }
 
     fn follow_headers(&mut self, index: usize, replica: usize) {
@@ -229,22 +275,24 @@ impl World {
             match output {
                 machine::Output::ToGateway(lane, message) => {
                     if let Some(Node::Gateway(to)) = self.net.peer(lane / 2, node) {
-                        self.net.send(lane / 2, node, "", move |world| {
-                            (world.gateways[to].router).handle_message(
-                                world.net.now,
-                                index as u32,
-                                message,
-                            );
-                            Ok(())
-                        });
+                        self.net
+                            .send(lane / 2, node, Kind::Proofs.of(&message), move |world| {
+                                (world.gateways[to].router).handle_message(
+                                    world.net.now,
+                                    index as u32,
+                                    message,
+                                );
+                                Ok(())
+                            });
                     }
                 }
                 machine::Output::ToProver(lane, message) => {
                     let (dispatcher, number) = (index as u32, lane / 2);
                     if let Some(Node::Prover(to)) = self.net.peer(number, node) {
-                        self.net.send(number, node, "", move |world| {
-                            world.tell_prover(to, prover_link(to, dispatcher, number), message)
-                        });
+                        self.net
+                            .send(number, node, Kind::Task.of(&message), move |world| {
+                                world.tell_prover(to, prover_link(to, dispatcher, number), message)
+                            });
                     }
                 }
                 machine::Output::Close(lane, _) => self.net.hang_up(lane / 2, node),
@@ -261,7 +309,7 @@ impl World {
     }
 
     pub fn start_prover(&mut self, index: usize) {
-        (0..DISPATCHERS).for_each(|to| self.dial_as_prover(index, to));
+        (0..self.setting.dispatchers).for_each(|to| self.dial_as_prover(index, to));
     }
 
     fn dial_as_prover(&mut self, index: usize, to: usize) {
@@ -290,15 +338,13 @@ impl World {
 
     fn send_to_dispatcher(&mut self, node: Node, link: Connection, message: from_prover::Message) {
         let (to, number) = (link.dispatcher as usize, link.number);
-        self.net.send(number, node, "", move |world| {
-            world.close_if_lost(to, number);
-            (world.dispatchers[to]).handle_prover_message(
-                world.net.now,
-                2 * number,
-                message.into(),
-            );
-            Ok(())
-        });
+        let message = wire::FromProver::from(message);
+        self.net
+            .send(number, node, Kind::TaskDone.of(&message), move |world| {
+                world.close_if_lost(to, number);
+                (world.dispatchers[to]).handle_prover_message(world.net.now, 2 * number, message);
+                Ok(())
+            });
     }
 
     fn tell_prover(
