@@ -92,8 +92,10 @@ pub struct Recovery {
     left_behind: Option<Head>,
     /// The settings name such a place.
     is_retired: bool,
-    /// They name one that is empty, or that says nothing of where it was copied from.
+    /// They name one that says nothing of where it was copied from.
     is_unused: bool,
+    /// It holds nothing at all.
+    is_empty: bool,
     /// Why the first start could not found the notary.
     founding_failure: Option<String>,
     /// The height of the last tip that this process has written.
@@ -144,6 +146,7 @@ impl Recovery {
             left_behind: None,
             is_retired: false,
             is_unused: false,
+            is_empty: false,
             founding_failure: None,
             notarized: 0,
             sightings: Sightings::default(),
@@ -175,6 +178,7 @@ impl Recovery {
     pub fn handle_look(&mut self, found: Result<Option<Visit>, String>) {
         if let Ok(found) = found {
             self.is_unused = !self.is_notary_own && found.is_none_or(|it| !it.has_users);
+            self.is_empty = found.is_none();
         }
         if let Ok(Some(found)) = found {
             self.is_retired = found.is_retired;
@@ -625,7 +629,11 @@ impl Recovery {
     /// turn, nobody would retire it, and a rollback to before the move would be served.
     fn would_forget_the_notary(&self) -> bool {
         let would_be_new = self.record.origin == Origin::Lost && self.contents != Contents::Damaged;
-        would_be_new && self.is_unused && (self.peers).any(|it| it.knows_the_notary && it.is_kept)
+        // A network that has only just begun has no notes yet.
+        let knows_another = |it: &Report| {
+            it.knows_the_notary && it.is_kept && (self.is_empty || it.notary != self.notary)
+        };
+        would_be_new && self.is_unused && self.peers.any(knows_another)
     }
 
     fn remember_the_notary(&mut self) {
