@@ -290,12 +290,12 @@ fn check_ruled(
         is_of_release_5: false,
     };
     let annex = crate::RuledRecord::split(intent.record()).map_or(&[][..], |it| it.annex);
-    let mut effects = transition.apply(span, annex)?;
-    if effects.new != witness.new && !ruled.leaves_version_2() {
+    let (mut effects, fields) = (transition.apply(span, annex)?, intent.to_fields());
+    if effects.fields != fields && !ruled.leaves_version_2() {
         transition.is_of_release_5 = true;
         effects = transition.apply(span, annex)?;
     }
-    if effects.fields != intent.to_fields() {
+    if effects.fields != fields {
         return Err(KernelError::OtherContents);
     }
     if !(effects.signer).signed(&intent.id().into(), &witness.signature) {

@@ -343,6 +343,24 @@ fn a_new_certificate_pays_the_former_collector_in_version_1_too() {
 }
 
 #[test]
+fn a_new_certificate_sweeps_all_to_its_own_collector_as_release_5_builds_it() {
+    let mut shop = Shop::with_base_fee();
+    let [former, next] = [0, 1].map(|it| Some(shop.fee_for(COLLECTORS[it], 1000)));
+    shop.set_base_fee(former);
+    assert_eq!(shop.sweeps_of_claim(50), [0; 3]);
+    let policy = Policy {
+        certificate: Some(shop.certificate(OFFICER, |it| it.tier.fee = next).into()),
+        ..shop.policy()
+    };
+    // That release builds it as if the collector did not change.
+    shop.set_base_fee(next);
+    let mut draft = shop.taking(OWNER, &[shop.own.note(100_000)]);
+    ruled(&mut draft).policy = Some(policy.into());
+    shop.set_base_fee(former);
+    assert_eq!(shop.sweeps_of(draft), [0, 1501, 0]);
+}
+
+#[test]
 fn the_move_believes_no_more_fees_than_version_1_and_loses_none() {
     let mut shop = Shop::with_base_fee();
     shop.prepare(5000, None);
