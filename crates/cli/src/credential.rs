@@ -245,10 +245,14 @@ async fn revoke(
     timing: crate::tier::Timing,
 ) -> Result<()> {
     if let Ok(node) = name_or_key.parse::<Peer>()
-        && node.role == Role::Dispatcher
+        && matches!(node.role, Role::Dispatcher | Role::Scaler)
     {
         let (operator, _turn) = folder.open_up_to_date().await?;
-        operator.dismiss_dispatcher(node).await?;
+        operator.dismiss_keyless(node).await?;
+        if node.role == Role::Scaler {
+            println!("Revoked {node}. The pool keeps the provers that it has.");
+            return Ok(());
+        }
         println!(
             "Revoked {node}. Before a gateway, prover, dispatcher or scaler restarts, its node.toml must list another dispatcher. Those in {} do: copy them over the running ones.",
             operator.network_dir().display()

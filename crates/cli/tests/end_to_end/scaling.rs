@@ -153,3 +153,12 @@ async fn a_scaler_killed_while_its_nodes_join_does_not_order_them_again() {
     assert_eq!(started(), "node-0\nnode-1\nnode-2\n");
     network.finish().await;
 }
+
+#[tokio::test]
+async fn a_scaler_that_is_revoked_is_missed_no_more() {
+    let network = network_with_stopped_scaler().await;
+    assert!(!network.tally(&["status"]).await.0.status.success());
+    (network.tally(&["credential", "revoke", "scaler-0"]).await).success();
+    let status = network.tally(&["status", "--wait", "60"]).await.success();
+    assert!(!status.contains("scaler-0"), "{status}");
+}

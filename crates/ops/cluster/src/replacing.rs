@@ -125,8 +125,8 @@ impl Operator {
         (self.amend_charter_to_retire(|charter| self.recertify(charter, node))).await
     }
 
-    /// Takes a dispatcher out for good. It has no key to revoke, so its certificates are retired.
-    pub async fn dismiss_dispatcher(&self, node: Peer) -> Result<()> {
+    /// Takes a dispatcher or a scaler out for good. It has no key to revoke, so its certificates are retired.
+    pub async fn dismiss_keyless(&self, node: Peer) -> Result<()> {
         self.open_register().await?;
         let name = node.to_string();
         let draft = |register: &Register| {
@@ -141,7 +141,7 @@ impl Operator {
                         .is_ok_and(|it: Peer| it.role == node.role && it != node)
             };
             ensure!(
-                register.nodes().keys().any(is_another),
+                node.role != Role::Dispatcher || register.nodes().keys().any(is_another),
                 "{node} is the only dispatcher: issue and start another first"
             );
             Ok(vec![Change::Dismiss(name.clone())])
