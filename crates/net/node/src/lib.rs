@@ -10,6 +10,7 @@ mod doors;
 mod first_start;
 mod folder;
 pub mod funded;
+pub mod http;
 mod last_header;
 mod listener;
 pub mod logs;

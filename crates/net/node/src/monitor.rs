@@ -13,6 +13,7 @@ use tokio::{net::TcpListener, sync::mpsc};
 
 use crate::{
     Role, Tls,
+    http::{self, Callers},
     listener::{self, Admit, Connection},
     metrics::{self, show},
     status,
@@ -25,7 +26,7 @@ const READERS: [Role; 2] = [Role::Monitor, Role::Operator];
 /// Serves for ever: plain HTTP on a loopback address, and mutual TLS on any other.
 pub async fn serve(listener: TcpListener, tls: &Tls) -> Result<()> {
     if listener.local_addr()?.ip().is_loopback() {
-        Ok(axum::serve(listener, routes()).await?)
+        http::serve(listener, routes(), Callers::Monitors).await
     } else {
         serve_mutual_tls(listener, tls).await
     }
@@ -41,14 +42,11 @@ pub async fn serve_mutual_tls(listener: TcpListener, tls: &Tls) -> Result<()> {
         Admit::Roles(READERS.into()),
         &[b"http/1.1"],
     )?;
-    Ok(axum::serve(
-        TlsListener {
-            address,
-            connections,
-        },
-        routes(),
-    )
-    .await?)
+    let listener = TlsListener {
+        address,
+        connections,
+    };
+    http::serve(listener, routes(), Callers::Monitors).await
 }
 
 /// Serves for ever, to anyone, and so says nothing but whether the node runs and is ready.
@@ -60,7 +58,7 @@ pub async fn serve_probes(listener: TcpListener) -> Result<()> {
     let routes = Router::new()
         .route("/live", get(async || StatusCode::OK))
         .route("/ready", get(ready));
-    Ok(axum::serve(listener, routes).await?)
+    http::serve(listener, routes, Callers::Monitors).await
 }
 
 /// Keeps gauges of the room left on the disk that holds `dir` up to date, for ever.

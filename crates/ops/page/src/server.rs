@@ -54,7 +54,7 @@ pub async fn serve(listener: TcpListener, operator: Operator) -> Result<()> {
         .with_state(watcher.clone())
         .layer(middleware::from_fn_with_state(loopback, guard));
     tokio::select! {
-        served = axum::serve(listener, routes) => Ok(served?),
+        served = tally_node::http::serve(listener, routes, tally_node::http::Callers::Monitors) => served,
         () = watcher.run() => Ok(()),
     }
 }

@@ -2,7 +2,6 @@
 
 mod access;
 mod answers;
-mod connections;
 mod finding;
 mod holds;
 mod monitoring;
@@ -25,6 +24,10 @@ use axum::{
 };
 use serde_json::json;
 use tally_node::files::beside;
+use tally_node::{
+    http::{self, Callers},
+    room_for_strangers,
+};
 use tally_timing::RETRY_PAUSE;
 use tally_wallet::{Error, OpenWallet, OrderError, WEBHOOK_CURSOR};
 use tokio::{
@@ -35,7 +38,6 @@ use tokio::{
 pub use self::finding::Server;
 use self::{
     access::{Tokens, read_secret},
-    connections::{Bounded, Place},
     pair::Pair,
     recoveries::Member,
     webhooks::Webhook,
@@ -123,7 +125,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         None => None,
     };
     // A follower opens a second connection for each call that it passes on.
-    let listener = Bounded::new(listener, 1 + usize::from(pair.is_some()));
+    let callers = Callers::Programs(room_for_strangers() / (1 + usize::from(pair.is_some())));
     tokio::spawn(monitoring::count_transactions(open.events()));
     open.set_following(pair.is_some()).await?;
     match open.set_watching(true).await {
@@ -152,7 +154,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         &json,
         format_args!("Serving {url}, with the token in {}", token_file.display()),
     )?;
-    let routes = routes(api.clone(), tokens).into_make_service_with_connect_info::<Place>();
+    let routes = routes(api.clone(), tokens);
     let stopped = async {
         let cause = api.wallet.stopped().await;
         // So that the calls under way are told too.
@@ -162,7 +164,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     // A caller that is cut off repeats its call under the same key.
     let served = tokio::select! {
         () = shutdown.cancelled() => Ok(()),
-        served = axum::serve(listener, routes) => served.map_err(Into::into),
+        served = http::serve(listener, routes, callers) => served,
         stopped = stopped => stopped,
         Some(stopped) = async { Some(webhook?.run(&api, asked_rewinds).await) } => stopped,
         Some(stopped) = async { Some(api.pair.as_ref()?.run(&api.wallet).await) } => stopped,

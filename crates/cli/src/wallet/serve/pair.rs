@@ -39,8 +39,11 @@ use super::{
 use crate::wallet::errors::ErrorReport;
 
 const CALL_EVERY: Duration = Duration::from_millis(200);
-/// Each idle connection takes an open file, and a place at the partner.
-const IDLE_CONNECTIONS: usize = 64;
+/// A block answers hundreds of calls at once. If their connections were closed, each would hold a port
+/// for a minute, so they are kept. But they may take no more than this part of the open files, since
+/// each takes a place at the partner too.
+const IDLE_PART: usize = 8;
+const IDLE_FOR: Duration = tally_node::http::LONGEST_IDLE.checked_div(8).unwrap();
 
 pub struct Pair {
     /// The partner's, with no slash at the end.
@@ -84,7 +87,9 @@ impl Pair {
         let client = || client_for(url).context("calls to the partner hold the token");
         Ok(Self {
             client: client()?.build()?,
-            forwarder: client()?.pool_max_idle_per_host(IDLE_CONNECTIONS).build()?,
+            forwarder: (client()?.pool_idle_timeout(IDLE_FOR))
+                .pool_max_idle_per_host(tally_node::room_for_strangers() / IDLE_PART)
+                .build()?,
             url: url.as_str().trim_end_matches('/').to_owned(),
             token,
             account: wallet.address().await?.account,

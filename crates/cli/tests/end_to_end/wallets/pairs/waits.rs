@@ -82,3 +82,17 @@ async fn a_leader_counts_the_time_that_a_payment_has_waited_at_its_follower() {
     let answer = call.send().await.unwrap().text().await.unwrap();
     assert!(answer.contains("gave_up"), "{answer}");
 }
+
+#[tokio::test]
+async fn a_follower_keeps_its_connections_to_the_leader_when_many_calls_end_at_once() {
+    let (town, _) = Town::start().await;
+    let pair = Pair::new(&town, town.person("shop").await).await;
+    let [leader, follower] = pair.start().await;
+    let call = |_| follower.ok("GET /v1/arrivals?wait_ms=3000", serde_json::json!({}));
+    futures::future::join_all((0..90).map(call)).await;
+    // The remote port, and the state of a connection that is open.
+    let port = pair.port + pair.index_of(&leader);
+    let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let open = sockets.matches(&format!(":{port:04X} 01 ")).count();
+    assert!(open >= 90, "{open}");
+}
