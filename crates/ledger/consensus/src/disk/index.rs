@@ -247,6 +247,21 @@ impl<T: BorshSerialize> Encode for Borsh<T> {
 
 impl<T: BorshDeserialize> Decode for Borsh<T> {
     fn decode<R: io::Read>(mut reader: R) -> io::Result<Self> {
-        T::deserialize_reader(&mut reader).map(Self)
+        let mut reader = Ending(&mut reader, false);
+        match T::deserialize_reader(&mut reader) {
+            Err(_) if reader.1 => Err(io::ErrorKind::UnexpectedEof.into()),
+            decoded => decoded.map(Self),
+        }
+    }
+}
+
+/// Says whether a read has met the end. Borsh calls a short record invalid, as it does a damaged one.
+struct Ending<R>(R, bool);
+
+impl<R: io::Read> io::Read for Ending<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.0.read(buffer)?;
+        self.1 |= count == 0 && !buffer.is_empty();
+        Ok(count)
     }
 }

@@ -303,6 +303,11 @@ mod tests {
         assert_eq!(read(&whole), (3, false));
         for at in whole.len() - ENTRY_BYTES as usize..whole.len() {
             assert_eq!(read(&whole[..at]), (2, false), "{at}");
+            let (short, mut repairs) = (tempfile::tempdir().unwrap(), Repairs::default());
+            fs::create_dir(short.path().join("index")).unwrap();
+            fs::write(short.path().join(&name), &whole[..at]).unwrap();
+            Index::open(short.path(), &mut repairs).unwrap();
+            assert_eq!(repairs.alarms(false), [""; 0], "{at}");
             let mut flipped = whole.clone();
             flipped[at] ^= 1;
             assert_eq!(read(&flipped), (2, true), "{at}");
