@@ -37,6 +37,8 @@ struct Turns {
     goes_last: bool,
     /// How much longer the round trip to the farthest voter is than one within a region.
     beyond_region: Duration,
+    /// How much longer than a hiccup a write takes. The voters' disks are taken to be like this one.
+    slow_write: Duration,
 }
 
 impl Turns {
@@ -50,6 +52,7 @@ impl Turns {
             retry: None,
             goes_last: false,
             beyond_region: Duration::ZERO,
+            slow_write: Duration::ZERO,
         }
     }
 
@@ -90,7 +93,10 @@ impl Turns {
         let rank = rank(self.me, self.voters, self.vote);
         let rank = rank + u32::from(self.goes_last) * self.voters.len() as u32;
         let wait = LEASE + LEASE_MARGIN + self.beyond_region + self.turn() * rank;
-        self.quiet_since + wait * self.elections.clamp(1, MAX_STRETCH)
+        // An earlier turn shows only once its candidate has saved its vote. An election that is under
+        // way also waits for the voters' writes, the winner's, and this replica's of the result.
+        let writes = 2 * rank + 4 * u32::from(self.elections > 0);
+        self.quiet_since + wait * self.elections.clamp(1, MAX_STRETCH) + self.slow_write * writes
     }
 }
 
@@ -119,6 +125,7 @@ pub async fn take_turns(node: Arc<Node>) -> anyhow::Result<()> {
             (member.may_campaign, vote, member.leader_heard_at)
         };
         turns.beyond_region = node.farthest(turns.voters).saturating_sub(ZONE_ROUND_TRIP);
+        turns.slow_write = node.log.write_time().saturating_sub(HICCUP);
         if by_raft_in.take_if(|term| *term != vote.term).is_some() {
             node.raft()?.runtime_config().elect(false);
         }

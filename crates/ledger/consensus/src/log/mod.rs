@@ -113,6 +113,8 @@ pub struct Log {
     disk: Arc<dyn Disk>,
     /// When each write was queued that is not durable yet.
     queued_at: Arc<Mutex<VecDeque<Instant>>>,
+    /// How long each of the last writes took, oldest first.
+    took: Arc<Mutex<[Duration; 3]>>,
     halt: Halt,
 }
 
@@ -144,6 +146,7 @@ impl Log {
             state: Arc::new(Watched::new(state)),
             disk,
             queued_at: Arc::default(),
+            took: Arc::default(),
             halt,
         };
         // A crash can fall between installing a checkpoint and purging the log up to it.
@@ -249,6 +252,12 @@ impl Log {
         oldest.map(|at| at.elapsed()).unwrap_or_default()
     }
 
+    /// How long a write takes now. One stall that is over does not count.
+    pub fn write_time(&self) -> Duration {
+        let usual = self.took.lock().into_iter().min().unwrap_or_default();
+        usual.max(self.disk_delay())
+    }
+
     pub async fn close(&self) {
         self.disk.close().await;
     }
@@ -266,8 +275,13 @@ impl Log {
     ) {
         let (halt, queued_at) = (self.halt.clone(), self.queued_at.clone());
         queued_at.lock().push_back(Instant::now());
+        let took = self.took.clone();
         let on_durable = move |written: io::Result<_>| {
-            queued_at.lock().pop_front();
+            let last = queued_at.lock().pop_front().map(|at| at.elapsed());
+            {
+                let mut took = took.lock();
+                *took = [took[1], took[2], last.unwrap_or_default()];
+            }
             then(written.inspect_err(|error| {
                 halt.fail(format_args!("cannot write the log: {error}"));
             }));

@@ -47,7 +47,7 @@ async fn sync(world: &World) {
     sleep_ms(if chance(conditions.disk_stalls) {
         draw(50..800)
     } else {
-        draw(1..5)
+        draw(1..5) + conditions.slow_disks_ms
     })
     .await;
 }

@@ -71,6 +71,34 @@ fn a_killed_leader_is_replaced_within_a_second() {
 }
 
 #[test]
+fn replicas_whose_disks_are_all_slow_replace_their_leader_in_a_few_syncs() {
+    async fn replace(world: &Arc<World>, leader: ReplicaIndex, sync_ms: u64) {
+        world.conditions.lock().slow_disks_ms = sync_ms;
+        for _ in 0..3 {
+            world.commit().await;
+        }
+        let terms = world.terms_led();
+        let began = Instant::now();
+        world.crash(leader);
+        world.boot(leader);
+        world
+            .until("a new leader", || world.terms_led() > terms)
+            .await;
+        world.commit().await;
+        let syncs = began.elapsed().as_millis() as u64 / sync_ms;
+        println!("{sync_ms} ms: {syncs} syncs");
+        assert!(syncs < 20, "{syncs} syncs of {sync_ms} ms");
+        world.wait(20_000).await;
+        world.commit().await;
+        assert_eq!(world.terms_led(), terms + 1);
+    }
+    for sync_ms in [500, 1200, 2000] {
+        script(async |world, all: [_; 3]| replace(world, all[0], sync_ms).await);
+        script(async |world, all: [_; 5]| replace(world, all[0], sync_ms).await);
+    }
+}
+
+#[test]
 fn a_leaders_hiccups_and_one_followers_deafness_cause_no_election() {
     script(async |world, [leader, deaf, _]| {
         let terms = world.terms_led();

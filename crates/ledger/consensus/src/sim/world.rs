@@ -35,6 +35,8 @@ pub struct Conditions {
     pub loss: f64,
     pub duplication: f64,
     pub disk_stalls: f64,
+    /// Every sync takes so much longer.
+    pub slow_disks_ms: u64,
 }
 
 impl Conditions {
