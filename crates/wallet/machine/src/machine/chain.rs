@@ -11,6 +11,7 @@ use super::{
     calls::Lane,
     orders::{Stage, Voiding},
     paths::Inputs,
+    turns::Priority,
     work::{Step, Work},
 };
 use crate::{Key, Time};
@@ -258,7 +259,7 @@ impl Work {
             if self.chain.abandoned.len() == MAX_ABANDONED {
                 self.chain.abandoned.pop_front();
             }
-            self.turn.remember(&attempt.signed.witness.new, Time::ZERO);
+            (self.turn).remember(&attempt.signed.witness.new, Time::ZERO, Priority::Claim);
             let intent = &attempt.signed.intent;
             self.chain.abandoned.push_back(Abandoned {
                 id: intent.id(),
@@ -289,6 +290,7 @@ impl Step<'_> {
         let lost_a_race = self.work.chain.setbacks > 0 || !self.work.chain.attempts.is_empty();
         let first = self.work.chain.attempts.front();
         let began = first.map_or(self.now, |it| it.built_at);
+        let is_claim = first.is_some_and(|it| it.id() == id && it.goal.is_claim());
         let serial = match self.work.chain.attempts.pop_front_if(|it| it.id() == id) {
             Some(attempt) => {
                 self.work.end_calls(attempt.serial);
@@ -316,7 +318,14 @@ impl Step<'_> {
         chain.outrun = serial.map_or(chain.outrun.saturating_add(lost_a_race.into()), |_| 0);
         (chain.setbacks, chain.needs_pause, chain.not_before) = Default::default();
         (chain.device_refused, chain.pool_refused) = (false, None);
-        self.note_turn(serial.is_some());
+        self.note_turn(
+            serial.is_some(),
+            if is_claim {
+                Priority::Claim
+            } else {
+                Priority::Order
+            },
+        );
         serial
     }
 }

@@ -16,6 +16,7 @@ use super::{
     notes::Entry,
     paths::Inputs,
     turns::LONGEST_PAUSE,
+    turns::Priority,
     work::Step,
 };
 
@@ -193,7 +194,7 @@ impl Step<'_> {
     ) -> Option<Plan> {
         let notes = self.safe_due_notes().filter(is_own_job);
         let notes = those_that_fit(notes, budget, self.most_notes_in_a_claim());
-        if notes.is_empty() || self.makes_way_until().is_some() {
+        if notes.is_empty() || self.makes_way_until(Priority::Claim).is_some() {
             return None;
         }
         // While the pool is behind, small claims gather.

@@ -17,6 +17,7 @@ use super::{
     orders::{Brevity, Pending},
     paths::Inputs,
     turns::LONGEST_PAUSE,
+    turns::Priority,
     work::Step,
 };
 use crate::{Action, Failure};
@@ -89,7 +90,7 @@ impl Step<'_> {
         if has_orders
             && !self.wants_to_void()
             && self.work.turn.holds_back_orders()
-            && self.makes_way_until().is_some_and(can_wait)
+            && self.makes_way_until(Priority::Order).is_some_and(can_wait)
         {
             return self.plan_claim(state);
         }

@@ -53,8 +53,17 @@ struct Pause {
     nonce: u64,
     length: Duration,
     from: Time,
-    /// Until the other device has shown that it is still there, this one may take a turn at this time.
-    next_turn: Option<Time>,
+    /// When this device may take a turn, with work that is not stopped.
+    next_turn: Time,
+    /// What has beaten the other device after that had shown that it is still there. Work of up to that priority is stopped.
+    stops: Option<Priority>,
+}
+
+/// What a transaction is for. Claims make way sooner, since nobody waits for one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    Claim,
+    Order,
 }
 
 /// A state that the account has had, or that a dropped attempt of this device would have given it.
@@ -63,6 +72,7 @@ struct KnownState {
     nonce: u64,
     salt: Salt,
     at: Time,
+    priority: Priority,
 }
 
 #[derive(Clone, Default)]
@@ -92,13 +102,18 @@ pub(super) struct Turns {
 }
 
 impl Turns {
-    pub fn remember(&mut self, state: &AccountState, at: Time) {
+    pub fn remember(&mut self, state: &AccountState, at: Time, priority: Priority) {
         if self.known.len() == REMEMBERED {
             let oldest = self.known.pop_front().expect("it is full");
             self.answered_through = self.answered_through.max(oldest.nonce);
         }
         let (nonce, salt) = (state.nonce, state.salt);
-        self.known.push_back(KnownState { nonce, salt, at });
+        self.known.push_back(KnownState {
+            nonce,
+            salt,
+            at,
+            priority,
+        });
     }
 
     /// The chain has lost blocks, so nonces will be used again.
@@ -152,13 +167,13 @@ impl Wallet {
 
 impl Step<'_> {
     /// A transaction has just brought the account to its present state. Its notes are still held.
-    pub fn note_turn(&mut self, is_own: bool) {
+    pub fn note_turn(&mut self, is_own: bool, priority: Priority) {
         let turn = &mut self.work.turn;
         let state = self.core.progress.state.expect("it has just been set");
-        turn.remember(&state, self.now);
+        turn.remember(&state, self.now, priority);
         if is_own {
             // What could not wait for its turn does not use it up.
-            let next_turn = turn.pause.as_mut().and_then(|it| it.next_turn.as_mut());
+            let next_turn = turn.pause.as_mut().map(|it| &mut it.next_turn);
             if let Some(next_turn) = next_turn.filter(|at| **at <= self.now) {
                 *next_turn = self.now + PAUSE_ON_TRUST;
             }
@@ -195,7 +210,7 @@ impl Step<'_> {
         let rules = self.core.progress.rules.as_ref();
         let may_be_a_veto = rules.is_some_and(|it| it.counters.recovery.is_some());
         for race in races {
-            let Some(won_at) = self.won_against_another_device(race) else {
+            let Some((won_at, winner)) = self.won_against_another_device(race) else {
                 continue;
             };
             // The loser's view of the account was about that old when its try arrived.
@@ -218,13 +233,18 @@ impl Step<'_> {
                 nonce: race.nonce,
                 length,
                 from,
-                next_turn: (!is_back).then_some(from + PAUSE_ON_TRUST),
+                next_turn: from + PAUSE_ON_TRUST,
+                stops: is_back.then_some(if may_be_a_veto {
+                    Priority::Order
+                } else {
+                    winner
+                }),
             });
         }
     }
 
-    /// When this device won that race, if it is news and the loser holds the account's keys.
-    fn won_against_another_device(&self, race: &LostRace) -> Option<Time> {
+    /// When this device won that race, and with what, if it is news and the loser holds the account's keys.
+    fn won_against_another_device(&self, race: &LostRace) -> Option<(Time, Priority)> {
         let (turn, keys) = (&self.work.turn, &self.core.keys);
         if !(turn.answered_through + 1..=self.core.nonce()).contains(&race.nonce) {
             return None;
@@ -232,7 +252,10 @@ impl Step<'_> {
         let (record_nonce, sealed) = race.record_start.split_first_chunk()?;
         let envelope = Envelope::new(keys, self.core.progress.generation, *record_nonce);
         let known = || turn.known.iter().filter(|it| it.nonce == race.nonce);
-        let (won_at, salt) = (known().map(|it| it.at).max()?, envelope.salt());
+        let (won, salt) = (
+            known().map(|it| (it.at, it.priority)).max()?,
+            envelope.salt(),
+        );
         // A record of 0.4.0 has no check in its nonce. Only its balance shows who wrote it, and a
         // sealed balance of 0 is the stream that the cipher has added to that.
         let fits_commitment = || {
@@ -248,11 +271,11 @@ impl Step<'_> {
         };
         let is_owners =
             envelope.writer(keys, race.nonce) == Writer::Current || fits_commitment() == Some(true);
-        (is_owners && known().all(|it| it.salt != salt)).then_some(won_at)
+        (is_owners && known().all(|it| it.salt != salt)).then_some(won)
     }
 
-    /// Until when this device makes way for another, if it does now.
-    pub fn makes_way_until(&mut self) -> Option<Time> {
+    /// Until when work of that priority makes way for another device, if it does now.
+    pub fn makes_way_until(&mut self, priority: Priority) -> Option<Time> {
         let pause = self.work.turn.pause.filter(|it| it.from <= self.now)?;
         let until = pause.from + pause.length;
         if self.has_reached(until) {
@@ -260,7 +283,7 @@ impl Step<'_> {
             self.work.turn.too_short = pause.length;
             return None;
         }
-        if pause.next_turn.is_some_and(|at| self.has_reached(at)) {
+        if pause.stops < Some(priority) && self.has_reached(pause.next_turn) {
             return None;
         }
         self.work.turn.paused_since.get_or_insert(self.now);

@@ -192,6 +192,33 @@ fn a_device_that_loses_to_claims_and_leaves_holds_up_no_payment() {
 }
 
 #[test]
+fn a_device_that_loses_twice_to_claims_and_leaves_holds_up_no_payment_for_over_two_seconds() {
+    let mut shop = Shop::new();
+    let (mut till, mut phone) = (shop.till(), shop.world.device(0));
+    let to = shop.world.keys(2).address();
+    phone.network = Box::new(|_| Fate::Late(24 * BLOCK));
+    shop.trade(8, &mut [&mut till]);
+    shop.world.tap(&mut phone, "rent", till.address(), 1);
+    while phone.submissions() < 2 {
+        shop.trade(1, &mut [&mut till, &mut phone]);
+    }
+    // Its second try is on its way for so long.
+    shop.trade(24 + 4, &mut [&mut till]);
+    for payment in 0..160 {
+        let key = format!("supplier {payment}");
+        shop.world.tap(&mut till, &key, to, 1);
+        let waited = (1..200).find(|_| {
+            shop.trade(1, &mut [&mut till]);
+            till.outcome(&key).is_some()
+        });
+        assert!(
+            waited.is_some_and(|it| it <= 20),
+            "{key}: {waited:?} blocks"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "the claims have waited")]
 fn a_device_that_loses_twice_and_leaves_holds_up_no_claim() {
     let mut shop = Shop::new();
