@@ -296,11 +296,9 @@ impl Args {
                 self.out.join("audit.json").display()
             );
         }
-        ensure!(
-            summary.valid,
-            "this run measures nothing: the generator was over 100 ms late in {} of its seconds",
-            summary.late_seconds
-        );
-        Ok(())
+        match summary.validity.flaw() {
+            Some(flaw) => bail!("this run measures nothing: {flaw}"),
+            None => Ok(()),
+        }
     }
 }

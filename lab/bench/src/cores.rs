@@ -36,6 +36,13 @@ impl Cores {
         Ok(Self(cores.take(count).collect()))
     }
 
+    /// Those that this thread may use, less the last `spared`. `None` if that leaves under two.
+    pub fn all_but(spared: usize) -> Result<Option<Self>> {
+        let Self(mut cores) = Self::first(MAX_CORES)?;
+        cores.truncate(cores.len().saturating_sub(spared));
+        Ok((cores.len() > 1).then_some(Self(cores)))
+    }
+
     /// A process that `start` spawns is confined from its first moment, and sizes its threads to fit.
     pub fn confine<T>(&self, start: impl FnOnce() -> Result<T>) -> Result<T> {
         use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -53,6 +60,10 @@ impl Cores {
 impl Cores {
     pub fn first(count: usize) -> Result<Self> {
         Ok(Self((0..count).collect()))
+    }
+
+    pub fn all_but(_: usize) -> Result<Option<Self>> {
+        Ok(None)
     }
 
     pub fn confine<T>(&self, _: impl FnOnce() -> Result<T>) -> Result<T> {

@@ -27,6 +27,7 @@ mod record;
 mod servers;
 mod setup;
 mod told;
+mod walks;
 pub mod workload;
 
 pub use accounts::Accounts;

@@ -6,7 +6,7 @@
 use std::{io, net::SocketAddr};
 
 use futures::future::BoxFuture;
-use tally_client::sockets::{Datagrams, Sockets, Stream, System};
+use tally_client::{names, sockets::{Datagrams, Sockets, Stream, System}};
 use tokio::net::{TcpSocket, UdpSocket};
 
 /// The low 24 bits pick the address.
@@ -19,6 +19,22 @@ impl OwnAddress {
             (self.0.to_be_bytes(), gateway.parse::<SocketAddr>().ok()?);
         let from = ([127, 1 + high % 254, middle, low], 0).into();
         (cfg!(target_os = "linux") && to.is_ipv4() && to.ip().is_loopback()).then_some((from, to))
+    }
+
+    /// A socket for the gateway's first address.
+    pub async fn udp(&self, gateway: &str) -> io::Result<UdpSocket> {
+        let (from, to) = match self.path_to(gateway) {
+            Some(ends) => ends,
+            None => match names::resolve(gateway).await?.first() {
+                Some(&to @ SocketAddr::V4(_)) => (([0; 4], 0).into(), to),
+                Some(&to) => (([0u16; 8], 0).into(), to),
+                None => return Err(io::ErrorKind::NotFound.into()),
+            },
+        };
+        let socket = UdpSocket::bind(from).await?;
+        socket.connect(to).await?;
+        socket.writable().await?;
+        Ok(socket)
     }
 }
 
@@ -37,14 +53,10 @@ impl Sockets for OwnAddress {
     }
 
     fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
-        let Some((from, to)) = self.path_to(address) else {
+        if self.path_to(address).is_none() {
             return System.datagrams(address);
-        };
-        Box::pin(async move {
-            let socket = UdpSocket::bind(from).await?;
-            socket.connect(to).await?;
-            socket.writable().await?;
-            Ok(Box::new(socket) as _)
-        })
+        }
+        let (own, address) = (Self(self.0), address.to_owned());
+        Box::pin(async move { Ok(Box::new(own.udp(&address).await?) as _) })
     }
 }

@@ -16,7 +16,7 @@ use tally_protocol::{NetworkId, decode, encode};
 
 use crate::plan::Part;
 
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 
 /// What one generator saw of a run.
 pub trait Merge: BorshSerialize + BorshDeserialize {

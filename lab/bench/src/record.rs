@@ -86,6 +86,25 @@ pub struct Belief {
     pub balance: u64,
 }
 
+/// A tap that is sent later than this after its time is late.
+pub const LATE_TAP_MS: Ms = 50;
+
+/// How many pieces of work fell due, and how many of them were late.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, derive_more::Add, BorshSerialize, BorshDeserialize,
+)]
+pub struct Tardiness {
+    pub count: u32,
+    pub late: u32,
+}
+
+impl Tardiness {
+    pub fn note(&mut self, count: u32, late_ms: Ms) {
+        self.count += count;
+        self.late += count * u32::from(late_ms > LATE_TAP_MS);
+    }
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WalletSecond {
     pub refusals: u32,
@@ -94,6 +113,10 @@ pub struct WalletSecond {
     pub reads_failed: u32,
     /// By [`GeneratorPart`].
     pub late_ms: [Ms; 4],
+    /// These go by when the work fell due.
+    pub real_taps: Tardiness,
+    pub bulk_taps: Tardiness,
+    pub chores: Tardiness,
     /// Calls that were handed to a client: submissions, outcomes, accounts, mailboxes and the rest.
     pub calls_asked: [u32; 5],
     /// What the clients sent for them, with every copy and retry.
@@ -151,6 +174,7 @@ pub struct Evidence {
     /// Keys that are not the pool's: phones', and the generator's own.
     pub own_keys: BTreeSet<PublicKey>,
     pub seconds: Vec<WalletSecond>,
+    pub socket_shortages: u32,
 }
 
 impl Evidence {
@@ -170,6 +194,7 @@ impl Evidence {
         self.forger_keys.extend(other.forger_keys);
         self.stale.extend(other.stale);
         self.own_keys.extend(other.own_keys);
+        self.socket_shortages += other.socket_shortages;
         for (second, theirs) in (0..).zip(other.seconds) {
             let ours = self.second(second * 1000);
             ours.refusals += theirs.refusals;
@@ -180,6 +205,9 @@ impl Evidence {
                 std::array::from_fn(|kind| ours.calls_asked[kind] + theirs.calls_asked[kind]);
             ours.calls_sent += theirs.calls_sent;
             ours.handshakes += theirs.handshakes;
+            ours.real_taps = ours.real_taps + theirs.real_taps;
+            ours.bulk_taps = ours.bulk_taps + theirs.bulk_taps;
+            ours.chores = ours.chores + theirs.chores;
             ours.late_ms = std::array::from_fn(|part| ours.late_ms[part].max(theirs.late_ms[part]));
         }
     }
@@ -250,6 +278,10 @@ pub struct Record {
     /// Second 0, in ms since 1970.
     pub start_unix_ms: u64,
     pub gateways: u32,
+    /// How many generators shared the run.
+    pub parts: u32,
+    /// Only a sample of the wallets were left as they are shipped.
+    pub has_bulk: bool,
     /// By `PaymentId`.
     #[borsh(serialize_with = "write_rows", deserialize_with = "read_rows")]
     pub rows: Vec<Row>,
@@ -283,6 +315,7 @@ impl Merge for Record {
         for (ours, theirs) in self.rows.iter_mut().zip(other.rows) {
             ours.merge(theirs);
         }
+        self.has_bulk |= other.has_bulk;
         self.evidence.merge(other.evidence);
         for (role, theirs) in other.usage {
             let ours = self.usage.entry(role).or_default();

@@ -4,6 +4,10 @@
 //! It joins the primitives itself, because Tally needs a chosen ephemeral key and exported
 //! secrets, which rustls does not give. `journal/sealing.md` has the comparison.
 
+pub mod shortcuts;
+
+use std::sync::OnceLock;
+
 use aws_lc_rs::{
     aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
     agreement::{PrivateKey, UnparsedPublicKey, X25519, agree},
@@ -33,27 +37,34 @@ pub enum SealError {
 /// Opens what was sealed to its public key.
 pub struct SealingSecret {
     bytes: Secret,
-    secret: PrivateKey,
-    public: SealingKey,
+    /// These two are worked out at their first use.
+    secret: OnceLock<PrivateKey>,
+    public: OnceLock<SealingKey>,
 }
 
 impl SealingSecret {
     pub fn new(bytes: &[u8; 32]) -> Self {
-        let secret =
-            PrivateKey::from_private_key(&X25519, bytes).expect("any 32 bytes are a secret");
-        let public = secret
-            .compute_public_key()
-            .expect("every secret has a public key");
-        let public = SealingKey(public.as_ref().try_into().expect("a key is 32 bytes"));
         Self {
             bytes: Zeroizing::new(*bytes),
-            secret,
-            public,
+            secret: OnceLock::new(),
+            public: OnceLock::new(),
         }
     }
 
+    fn secret(&self) -> &PrivateKey {
+        self.secret.get_or_init(|| {
+            PrivateKey::from_private_key(&X25519, &*self.bytes).expect("any 32 bytes are a secret")
+        })
+    }
+
     pub fn public(&self) -> SealingKey {
-        self.public
+        let compute = || {
+            let public = self.secret().compute_public_key();
+            let public = public.expect("every secret has a public key");
+            SealingKey(public.as_ref().try_into().expect("a key is 32 bytes"))
+        };
+        let known = || shortcuts::ask(|it| it.sealing_key(&self.bytes));
+        *self.public.get_or_init(|| known().unwrap_or_else(compute))
     }
 
     pub fn open(
@@ -76,7 +87,7 @@ impl SealingSecret {
         let (keys, schedule) = (Vec::from_iter(all.iter().map(key_of)), schedule(info));
         let open = |(&(bound_to, sealed), shared): (&(&[u8], &[u8]), Option<Secret>)| {
             let (ephemeral, ciphertext) = sealed.split_first_chunk()?;
-            let context = Context::new(&shared?, &SealingKey(*ephemeral), &self.public, schedule);
+            let context = Context::new(&shared?, &SealingKey(*ephemeral), &self.public(), schedule);
             let ((key, nonce), mut plain) = (context.cipher(), ciphertext.to_vec());
             let opened = key.open_in_place(nonce, Aad::from(bound_to), &mut plain);
             let length = opened.ok()?.len();
@@ -95,11 +106,14 @@ impl SealingSecret {
         bound_to: &[u8],
         plain: &[u8],
     ) -> Result<(Vec<u8>, Context), SealError> {
-        let shared = self.agree(to).ok_or(SealError::UnusableKey)?;
-        let context = Context::new(&shared, &self.public, to, schedule(info));
+        let (ephemeral, shared) = match shortcuts::ask(|it| it.ephemeral(to)) {
+            Some((ephemeral, shared)) => (ephemeral, Zeroizing::new(shared)),
+            None => (self.public(), self.agree(to).ok_or(SealError::UnusableKey)?),
+        };
+        let context = Context::new(&shared, &ephemeral, to, schedule(info));
         let (key, nonce) = context.cipher();
         let mut sealed = Vec::with_capacity(OVERHEAD_BYTES + plain.len());
-        sealed.extend(self.public.0);
+        sealed.extend(ephemeral.0);
         sealed.extend(plain);
         let tag = key.seal_in_place_separate_tag(nonce, Aad::from(bound_to), &mut sealed[32..]);
         sealed.extend(tag.expect("no message nears the cipher's limit").as_ref());
@@ -120,8 +134,12 @@ impl SealingSecret {
 
     /// `None` for a key of small order.
     fn agree(&self, other: &SealingKey) -> Option<Secret> {
+        let own = self.public();
+        if let Some(shared) = shortcuts::ask(|it| it.agree(&own, other)) {
+            return Some(Zeroizing::new(shared));
+        }
         let other = UnparsedPublicKey::new(&X25519, &other.0);
-        let shared = agree(&self.secret, other, (), |shared| {
+        let shared = agree(self.secret(), other, (), |shared| {
             shared.try_into().map_err(drop)
         });
         shared.ok().map(Zeroizing::new)

@@ -1,12 +1,15 @@
 //! Ed25519 signatures over namespaced hashes, checked by ZIP-215 so that batch and single checks
 //! agree.
 
+use std::sync::OnceLock;
+
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use tally_curve::Signed;
+use zeroize::Zeroizing;
 
-use crate::{Hash, hpke::SealingSecret, ids::byte_string};
+use crate::{Hash, hpke::{SealingSecret, shortcuts}, ids::byte_string};
 
 byte_string!(
     /// An Ed25519 public key.
@@ -27,20 +30,21 @@ impl SealingKey {
 #[derive(derive_more::Debug)]
 #[debug("SigningKey(for {public})")]
 pub struct SigningKey {
-    pair: Ed25519KeyPair,
+    seed: Zeroizing<[u8; 32]>,
+    /// Worked out at its first use.
+    pair: OnceLock<Ed25519KeyPair>,
     public: PublicKey,
 }
 
 impl SigningKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
-        let public = PublicKey(
-            pair.public_key()
-                .as_ref()
-                .try_into()
-                .expect("a key is 32 bytes"),
-        );
-        Self { pair, public }
+        let pair = OnceLock::new();
+        let public = shortcuts::ask(|it| it.public_key(seed)).unwrap_or_else(|| {
+            let public = pair.get_or_init(|| pair_of(seed)).public_key();
+            PublicKey(public.as_ref().try_into().expect("a key is 32 bytes"))
+        });
+        let seed = Zeroizing::new(*seed);
+        Self { seed, pair, public }
     }
 
     pub fn public(&self) -> PublicKey {
@@ -48,14 +52,15 @@ impl SigningKey {
     }
 
     pub fn sign(&self, digest: &Hash) -> Signature {
-        Signature(
-            self.pair
-                .sign(&digest.0)
-                .as_ref()
-                .try_into()
-                .expect("a signature is 64 bytes"),
-        )
+        shortcuts::ask(|it| it.sign(&self.seed, digest)).unwrap_or_else(|| {
+            let signed = self.pair.get_or_init(|| pair_of(&self.seed)).sign(&digest.0);
+            Signature(signed.as_ref().try_into().expect("a signature is 64 bytes"))
+        })
     }
+}
+
+fn pair_of(seed: &[u8; 32]) -> Ed25519KeyPair {
+    Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed")
 }
 
 impl PublicKey {

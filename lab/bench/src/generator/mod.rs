@@ -1,11 +1,14 @@
 //! Plays a plan through the product's own wallet logic and client.
 //!
-//! The wallets are split over shards. Each is one thread with its own timers and connections, and
-//! the only message between them is that a claim falls due.
+//! The wallets are split over shards. Each has its own timers and connections, and the only message
+//! between them is that a claim falls due. A shard is one thread, unless it is in the bulk. The same
+//! wallets and clients run there with cheap [`arithmetic`], on the threads of a [`crew`].
 
 mod answers;
+mod arithmetic;
 mod cheats;
 mod claims;
+mod crew;
 mod device;
 mod impatience;
 mod network;
@@ -28,11 +31,14 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     Accounts,
     clock::Clock,
+    cores::Cores,
     plan::{Part, PaymentId, Plan},
     record::{Evidence, Record, Row},
     workload::{Ms, WalletId, Workload},
 };
+use arithmetic::Arithmetic;
 use cheats::Cheats;
+use crew::{Crew, Job};
 use placement::Placement;
 use shard::{Shard, Task};
 
@@ -41,7 +47,10 @@ type Inbox = mpsc::UnboundedSender<(Option<Ms>, Task)>;
 
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Options {
-    /// Threads for phones [default: by the load, the bursts and the faults]
+    /// Make the load far cheaper: all wallets but one phone in 61 take shortcuts in their arithmetic.
+    #[arg(long)]
+    bulk: bool,
+    /// Groups of phones, each with a thread unless in the bulk [default: by the load, the bursts and the faults]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     shards: Option<u32>,
     /// Lose every datagram of the cold and listening phones, as some networks do.
@@ -92,6 +101,11 @@ impl World {
         Keys::new(&self.accounts.seed(wallet), &self.network.keyring.network())
     }
 
+    fn arithmetic(&self) -> Arithmetic {
+        let (network, has_holds) = (&self.network, self.workload.hold_share.0 > 0.0);
+        Arithmetic::new(&network.keyring, &network.gateway_keys, has_holds)
+    }
+
     fn funded_wallet(&self, owner: WalletId) -> Wallet {
         let wallet = Wallet::funded(self.keys(owner), &self.network.keyring);
         if self.accounts.first_note == 0 {
@@ -136,6 +150,7 @@ pub struct Generator {
     shards: Vec<(oneshot::Sender<Clock>, oneshot::Receiver<Option<Evidence>>)>,
     /// The processes that hold phones' own connections.
     pub pids: Vec<u32>,
+    _crew: Crew,
 }
 
 impl Generator {
@@ -176,11 +191,12 @@ impl Generator {
         tokio::task::block_in_place(|| world.fill_address_book());
         let world = Arc::new(world);
 
-        let (mut shards, mut connecting) = (Vec::new(), Vec::new());
+        let (mut shards, mut connecting, mut jobs) = (Vec::new(), Vec::new(), Vec::new());
         for (index, mail) in (0..).zip(mail) {
             let ((ready, connected), (start, started)) = (oneshot::channel(), oneshot::channel());
-            let world = world.clone();
-            let play = async move || {
+            let arithmetic = world.placement.is_in_bulk(index).then(|| world.arithmetic());
+            let (world, (done, finished)) = (world.clone(), oneshot::channel());
+            let play = async move {
                 let mut shard = match Shard::connect(&world, index, mail).await {
                     Ok(shard) => shard,
                     Err(error) => return ready.send(Err(error)).ok().and(None),
@@ -192,11 +208,21 @@ impl Generator {
                 };
                 Some(shard.run(clock.ok()?).await)
             };
-            let name = format!("shard-{index}");
-            let finished = crate::setup::on_paced_thread(name, options.pace_ms, play)?;
+            let play = async move { _ = done.send(play.await) };
+            match arithmetic {
+                Some(arithmetic) => jobs.push(Job::new(Some(Box::new(arithmetic)), play)?),
+                None => {
+                    let name = format!("shard-{index}");
+                    crate::setup::on_paced_thread(name, options.pace_ms, async || play.await)?;
+                }
+            }
             shards.push((start, finished));
             connecting.push(connected);
         }
+        // The real wallets may run on any core, and some have no bulk on them.
+        let cores = Cores::all_but(world.placement.sample_shards as usize)?;
+        let threads = world.placement.bulk_threads as usize;
+        let crew = Crew::start(jobs, threads, options.pace_ms, cores.as_ref())?;
         let mut pids = Vec::new();
         for connected in connecting {
             pids.extend(connected.await.context("a shard has crashed")??);
@@ -205,6 +231,7 @@ impl Generator {
             world,
             shards,
             pids,
+            _crew: crew,
         })
     }
 
@@ -218,6 +245,8 @@ impl Generator {
         let mut record = Record {
             start_unix_ms: clock.start_unix_ms(),
             gateways: self.world.network.gateways.len() as u32,
+            parts: self.world.part.of,
+            has_bulk: self.world.options.bulk,
             ..Record::default()
         };
         for evidence in finished.await.context("a shard has crashed")? {

@@ -1,13 +1,13 @@
 //! Cold and listening phones, whose calls go through a client of their own.
 
-use std::time::{Duration, Instant};
+use std::{collections::VecDeque, time::{Duration, Instant}};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use prost::Message;
 use rustix::process::{Resource, getrlimit};
-use tally_api::{Call, Request, pb};
-use tally_client::Traffic;
+use tally_api::{Call, ReplyBody, Request, pb};
+use tally_client::{Gateways, Traffic};
 use tally_wallet_machine::Wallet;
 
 use super::{
@@ -18,8 +18,8 @@ use super::{
 };
 use crate::{
     draws::{Presence, Traits},
-    phones::{APP_CLOSES_AFTER_MS, Connection, News, PhoneCommand, Phones},
-    record::GeneratorPart,
+    phones::{APP_CLOSES_AFTER_MS, Clients, Connection, News, PhoneCommand, Phones, Ports, SharedPorts},
+    record::{GeneratorPart, LATE_TAP_MS},
     workload::{Ms, WalletId},
 };
 
@@ -36,27 +36,41 @@ const ROUND_TRIPS_TO_ARRIVE: Ms = 5;
 /// Allows for the threads and pipes on the way, however short the round trip.
 const LEAST_TIME_TO_ARRIVE_MS: Ms = 50;
 
+/// No process stalls for longer and goes on.
+const LONGEST_STALL_MS: Ms = 60_000;
+
 pub(super) struct OwnConnections {
     pub phones: Phones,
+    /// In the bulk, only listeners are left to other processes.
+    here: Option<Clients>,
     askers: HashMap<Ticket, Asker>,
+    /// When real wallets' taps were due, with their number, while another process may yet make them late.
+    handed_on: VecDeque<(Ms, u32)>,
 }
 
 impl OwnConnections {
-    pub fn start(world: &World, shard: u32) -> Result<Self> {
-        let workload = &world.workload;
+    pub async fn start(world: &World, shard: u32, gateways: &Gateways) -> Result<Self> {
+        let (workload, holds_phones) = (&world.workload, world.placement.holds_phones(shard));
+        let mut here = None;
+        if world.placement.is_in_bulk(shard) && holds_phones && workload.cold_share.0 > 0.0 {
+            let ports = match world.options.block_udp {
+                true => Ports::Blocked,
+                false => Ports::Shared(SharedPorts::open(&world.network.gateways).await?),
+            };
+            here = Some(Clients::start(gateways, ports).await?);
+        }
         // Each tap may open its payer's app and its payee's.
         let apps = 2.0 * workload.rate.peak() * f64::from(APP_CLOSES_AFTER_MS / 1000)
             + workload.burst_taps();
         // A read holds its socket only briefly, but takes as much of a process's one thread as a tap.
         let apps =
             apps * (1.0 + f64::from(world.options.cold_reads) * workload.reads_per_payment.0 / 2.0);
-        let sockets =
-            apps * workload.cold_share.0 + SOCKETS_A_LISTENER * f64::from(workload.listening.0);
-        let shards = f64::from(world.placement.phone_shards * world.part.of);
-        let sockets = sockets / shards;
+        let cold = f64::from(here.is_none()) * apps * workload.cold_share.0;
+        let sockets = cold + SOCKETS_A_LISTENER * f64::from(workload.listening.0);
+        let sockets = sockets * world.placement.share_of_phones(shard);
         let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let room = (allowed / 2).min(MAX_SOCKETS_A_PROCESS) as f64;
-        let processes = match world.placement.holds_phones(shard) {
+        let processes = match holds_phones {
             true => (sockets / room).ceil() as usize,
             false => 0,
         };
@@ -70,8 +84,24 @@ impl OwnConnections {
                 processes,
                 hear,
             )?,
+            here,
             askers: HashMap::default(),
+            handed_on: VecDeque::new(),
         })
+    }
+
+    /// The clients in this process, if that phone's is one of them.
+    fn here(&mut self, world: &World, phone: WalletId) -> Option<&mut Clients> {
+        (self.here.as_mut()).filter(|_| !world.workload.listeners().contains(&phone))
+    }
+
+    pub fn take_shortages(&self) -> u32 {
+        self.here.as_ref().map_or(0, Clients::take_shortages)
+    }
+
+    pub fn hand_on_taps(&mut self, due: Ms, count: u32) {
+        (self.handed_on).pop_front_if(|it| it.0 + LONGEST_STALL_MS < due);
+        self.handed_on.extend((count > 0).then_some((due, count)));
     }
 }
 
@@ -167,6 +197,11 @@ impl Shard<'_> {
         self.evidence.second(self.now).count_asked(&request.call);
         let own = &mut self.own;
         own.askers.insert(asker.ticket, asker);
+        if let Some(clients) = own.here(self.world, owner) {
+            let (inbox, ticket) = (self.world.inboxes[self.index as usize].clone(), asker.ticket);
+            let done = move |reply| _ = inbox.send((None, Task::Reply((ticket, reply).into())));
+            return clients.call(on, ticket, request.into(), done);
+        }
         let call = pb::Call {
             id: asker.ticket,
             body: Some(request.into()),
@@ -184,7 +219,10 @@ impl Shard<'_> {
             self.world.placement.of(device.owner).1,
         );
         self.own.askers.remove(&id);
-        self.own.phones.send(slot, PhoneCommand::Cancel { on, id });
+        match self.own.here(self.world, device.owner) {
+            Some(clients) => clients.cancel(on, id),
+            None => self.own.phones.send(slot, PhoneCommand::Cancel { on, id }),
+        }
     }
 
     /// Its owner opens an app that was listening in the background.
@@ -199,21 +237,34 @@ impl Shard<'_> {
         match news.expect("a process that holds phones' connections has ended") {
             News::Late(_) | News::Sent { .. } if self.now == 0 => {}
             News::Sent { calls, handshakes } => self.count_sent(Traffic { calls, handshakes }),
-            News::Late(ms) => self
-                .evidence
-                .second(self.now)
-                .note_lateness(GeneratorPart::Connections, ms),
+            News::Shortages(times) => self.evidence.socket_shortages += times,
+            News::Late(ms) => self.hear_of_stall(ms),
             News::Reply(reply) => {
                 let reply = pb::Reply::decode(reply).expect("this program wrote it");
-                if let Some((asker, body)) = self.own.askers.remove(&reply.id).zip(reply.body) {
-                    if let CallPurpose::Read(phone) = asker.purpose {
-                        let traits = Traits::of(&self.world.workload, phone);
-                        self.close(phone, readers_connection(phone, asker.ticket, traits));
-                    }
-                    self.deliver(asker, body);
-                }
+                (reply.body.into_iter()).for_each(|body| self.hear_reply(reply.id, body));
             }
         }
+    }
+
+    /// It may have held up any tap that the shard handed on meanwhile.
+    fn hear_of_stall(&mut self, ms: Ms) {
+        let now = self.now;
+        (self.evidence.second(now)).note_lateness(GeneratorPart::Connections, ms);
+        let is_old = |tap: &mut (Ms, u32)| ms > LATE_TAP_MS && tap.0 + LATE_TAP_MS < now;
+        while let Some((due, count)) = self.own.handed_on.pop_front_if(is_old) {
+            self.evidence.second(due).real_taps.late += count * u32::from(due + ms >= now);
+        }
+    }
+
+    pub fn hear_reply(&mut self, ticket: Ticket, body: ReplyBody) {
+        let Some(asker) = self.own.askers.remove(&ticket) else {
+            return;
+        };
+        if let CallPurpose::Read(phone) = asker.purpose {
+            let traits = Traits::of(&self.world.workload, phone);
+            self.close(phone, readers_connection(phone, ticket, traits));
+        }
+        self.deliver(asker, body);
     }
 
     /// The device's connection breaks. It has a new one when it next calls.
@@ -228,7 +279,10 @@ impl Shard<'_> {
 
     pub fn close(&mut self, owner: WalletId, connection: Connection) {
         let slot = self.world.placement.of(owner).1;
-        self.own.phones.send(slot, PhoneCommand::Close(connection));
+        match self.own.here(self.world, owner) {
+            Some(clients) => clients.close(connection),
+            None => self.own.phones.send(slot, PhoneCommand::Close(connection)),
+        }
     }
 
     /// Closes a cold phone's app if it is out of use. It then knows only what it has stored.

@@ -3,7 +3,7 @@
 //! A transaction of a thousand notes takes its wallet about 100 ms. That is part of its own wait,
 //! and must not be part of anyone else's. So servers are kept apart from phones, and a wallet that
 //! pays a burst, takes a whole share of the taps or gets a rush of notes after an outage has a
-//! thread to itself.
+//! shard to itself. Beside a bulk, the phones that stay real have shards of their own too.
 
 use std::{ops::Range, thread};
 
@@ -12,7 +12,7 @@ use tally_proof::PROOF_TIME;
 use super::Options;
 use crate::{
     plan::Part,
-    workload::{Action, Burst, FIRST_PHONE, Fault, Skew, WalletId, Workload},
+    workload::{Action, Burst, FIRST_PHONE, Fault, REAL_ONE_IN, Skew, WalletId, Workload, stays_real},
 };
 
 /// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
@@ -30,11 +30,18 @@ const PHONE_SHARDS_A_SERVER_SHARD: u32 = 3;
 /// Unsealing and claiming this many notes at once takes a wallet about 50 ms.
 const HELD_NOTES_OF_A_LONER: f64 = 500.0;
 const MAX_LONERS: usize = 32;
+/// A thread of the bulk carries this many times the payments of one with real wallets.
+const BULK_GAIN: f64 = 3.0;
+/// A thread that stalls in its work holds up one shard, so the bulk has more of those.
+const SHARDS_A_BULK_THREAD: f64 = 1.5;
 
 /// The phones' shards come first, then the servers', then one for each loner.
 pub(super) struct Placement {
     pub part: Part,
     pub phone_shards: u32,
+    /// Beside a bulk, the first of the phones' shards are the real ones'. Otherwise this is 0.
+    pub sample_shards: u32,
+    pub bulk_threads: u32,
     server_shards: u32,
     loners: Vec<WalletId>,
     phones: Range<WalletId>,
@@ -59,8 +66,17 @@ impl Placement {
         let for_rush = (claim_rush(workload) / f64::from(part.of) / CLAIMS_A_SHARD) as u32;
         let held = held_payments(workload, options.meets_other_faults) / f64::from(part.of);
         let for_outage = (held / HELD_PAYMENTS_A_SHARD) as u32;
-        let phone_shards =
-            (options.shards).unwrap_or((steady + for_rush).max(for_outage).min(cores));
+        let real_shards = (steady + for_rush).max(for_outage).min(cores);
+        let (mut phone_shards, mut sample_shards, mut bulk_threads) =
+            (options.shards.unwrap_or(real_shards), 0, 0);
+        if options.bulk {
+            let wanted = (wanted + for_rush).max(for_outage);
+            sample_shards = wanted.div_ceil(REAL_ONE_IN).max(1);
+            let threads = (f64::from(wanted) / BULK_GAIN).ceil() as u32;
+            bulk_threads = threads.min(cores.saturating_sub(sample_shards)).max(2);
+            let shards = (f64::from(bulk_threads) * SHARDS_A_BULK_THREAD) as u32;
+            phone_shards = sample_shards + options.shards.unwrap_or(shards);
+        }
 
         let ranges = workload.payer_skew.iter().chain(&workload.payee_skew);
         let is_heavy = |range: &&Skew| {
@@ -70,7 +86,8 @@ impl Placement {
         let heavy = ranges.filter(is_heavy).flat_map(|range| range.ids.clone());
         let mut loners = Vec::new();
         for wallet in workload.bursts.iter().map(|burst| burst.payer).chain(heavy) {
-            if part.holds(wallet) && !loners.contains(&wallet) && loners.len() < MAX_LONERS {
+            let is_sampled = options.bulk && stays_real(wallet);
+            if part.holds(wallet) && !is_sampled && !loners.contains(&wallet) && loners.len() < MAX_LONERS {
                 loners.push(wallet);
             }
         }
@@ -81,6 +98,8 @@ impl Placement {
         Self {
             part,
             phone_shards,
+            sample_shards,
+            bulk_threads,
             server_shards,
             loners,
             phones: workload.phones(),
@@ -96,7 +115,12 @@ impl Placement {
         let (first, count) = match self.loners.iter().position(|&loner| loner == wallet) {
             Some(index) => return (self.phone_shards + self.server_shards + index as u32, 0),
             None if wallet < FIRST_PHONE => (self.phone_shards, self.server_shards),
-            None => (0, self.phone_shards),
+            None if self.sample_shards > 0 && stays_real(wallet) => {
+                let number = wallet / REAL_ONE_IN;
+                // The same remainder picks the part, so it cannot pick the shard too.
+                return (number / self.part.of % self.sample_shards, number as usize);
+            }
+            None => (self.sample_shards, self.phone_shards - self.sample_shards),
         };
         let number = wallet / self.part.of;
         (first + number % count, (number / count) as usize)
@@ -104,6 +128,20 @@ impl Placement {
 
     pub fn holds(&self, shard: u32, wallet: WalletId) -> bool {
         self.part.holds(wallet) && self.of(wallet).0 == shard
+    }
+
+    pub fn is_in_bulk(&self, shard: u32) -> bool {
+        self.sample_shards > 0 && shard >= self.sample_shards
+    }
+
+    /// Of all parts' phones, if it is one of the phones' shards.
+    pub fn share_of_phones(&self, shard: u32) -> f64 {
+        let real = f64::from(self.sample_shards.min(1)) / f64::from(REAL_ONE_IN);
+        let (share, shards) = match shard < self.sample_shards {
+            true => (real, self.sample_shards),
+            false => (1.0 - real, self.phone_shards - self.sample_shards),
+        };
+        share / f64::from(shards * self.part.of)
     }
 
     pub fn is_for_a_loner(&self, shard: u32) -> bool {
@@ -117,15 +155,21 @@ impl Placement {
 
     /// More than the highest slot in use.
     pub fn slots(&self, shard: u32) -> usize {
-        match shard < self.phone_shards {
-            true => (self.phones.end / self.part.of / self.phone_shards) as usize + 1,
-            false => FIRST_PHONE as usize,
+        let others = self.phone_shards - self.sample_shards;
+        match shard {
+            _ if shard < self.sample_shards => (self.phones.end / REAL_ONE_IN) as usize + 1,
+            _ if shard < self.phone_shards => (self.phones.end / self.part.of / others) as usize + 1,
+            _ => FIRST_PHONE as usize,
         }
     }
 
     /// The phone in a slot of one of the phones' shards, if there is one.
     pub fn phone_at(&self, shard: u32, slot: usize) -> Option<WalletId> {
-        let wallet = (slot as u32 * self.phone_shards + shard) * self.part.of + self.part.index;
+        let (slot, others) = (slot as u32, self.phone_shards - self.sample_shards);
+        let wallet = match shard.checked_sub(self.sample_shards) {
+            Some(shard) => (slot * others + shard) * self.part.of + self.part.index,
+            None => slot * REAL_ONE_IN,
+        };
         (self.phones.contains(&wallet) && self.holds(shard, wallet)).then_some(wallet)
     }
 }
@@ -207,15 +251,18 @@ mod tests {
             shards: Some(4),
             ..Options::default()
         };
-        for index in 0..3 {
+        for (bulk, index) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+            let options = Options { bulk, ..options };
             let placement = Placement::new(&workload, Part { index, of: 3 }, options);
             for wallet in (0..1234).filter(|&wallet| placement.part.holds(wallet)) {
                 let (shard, slot) = placement.of(wallet);
                 assert!(shard < placement.shards() && slot < placement.slots(shard));
-                assert!(taken.insert((index, shard, slot)));
-                assert!(shard >= 4 || placement.phone_at(shard, slot) == Some(wallet));
+                assert!(taken.insert((bulk, index, shard, slot)));
+                let is_with_phones = shard < placement.phone_shards;
+                assert!(!is_with_phones || placement.phone_at(shard, slot) == Some(wallet));
+                assert_eq!(placement.is_in_bulk(shard), bulk && !stays_real(wallet));
             }
         }
-        assert_eq!(taken.len(), 1234);
+        assert_eq!(taken.len(), 2 * 1234);
     }
 }

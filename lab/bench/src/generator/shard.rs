@@ -30,7 +30,7 @@ use crate::{
     own_address::OwnAddress,
     phones::{Connection, News},
     plan::{Kind, PaymentId},
-    record::{Belief, Evidence, GeneratorPart},
+    record::{Belief, Evidence, GeneratorPart, LATE_TAP_MS},
     workload::{FIRST_PHONE, Ms, WalletId},
 };
 
@@ -40,6 +40,8 @@ const LONGEST_TURN_MS: Ms = 3;
 const LONGEST_SLEEP_MS: Ms = 20;
 /// Shards take their addresses from the top, and phones from the bottom.
 const LAST_ADDRESS: u64 = (254 << 16) - 1;
+/// The set-up stops to serve the connections after so many of the plan's payments.
+const PAYMENTS_A_TURN: usize = 4096;
 const CONNECT_TIMEOUT: Duration = tally_timing::RESTART;
 
 pub(super) enum Task {
@@ -62,6 +64,8 @@ pub(super) enum Task {
     PollTip,
     /// From the processes that hold phones' own connections. `None`: one has ended.
     Hear(Option<News>),
+    /// From a client of a phone's own that is in this process.
+    Reply(Box<(Ticket, ReplyBody)>),
     Close(WalletId, Connection),
     CloseApp(DeviceId),
 }
@@ -85,6 +89,7 @@ type Mail = UnboundedReceiver<(Option<Ms>, Task)>;
 pub(super) struct Shard<'a> {
     pub world: &'a World,
     pub index: u32,
+    pub is_in_bulk: bool,
     /// For all its wallets that have no connection of their own.
     pub shared: Client,
     /// The wallets' calls that are under way on it.
@@ -160,8 +165,7 @@ impl<'a> Shard<'a> {
         );
         let subject = u64::from(world.part.index) << 32 | u64::from(index);
         let mut rng = stream(workload.seed, Purpose::Shard, subject);
-        let read_share =
-            f64::from(holds_phones) / f64::from(world.placement.phone_shards * world.part.of);
+        let read_share = f64::from(holds_phones) * world.placement.share_of_phones(index);
         let reads = Arrivals::new(
             &workload.rate,
             workload.reads_per_payment.0 * read_share,
@@ -176,12 +180,13 @@ impl<'a> Shard<'a> {
         let mut shard = Self {
             world,
             index,
+            is_in_bulk: world.placement.is_in_bulk(index),
             shared,
             shared_calls: HashMap::default(),
             last_ticket: 0,
             flooding,
+            own: OwnConnections::start(world, index, &gateways).await?,
             gateways,
-            own: OwnConnections::start(world, index)?,
             dialling: 0,
             mail,
             headers: HeaderChecker::new(network.keyring.clone()),
@@ -212,15 +217,19 @@ impl<'a> Shard<'a> {
             shard.schedule(0, Task::PollTip);
         }
         // A real wallet has its keys in its storage, and does not work them out as it pays.
-        for payment in &world.plan.payments {
-            let payee = payment.claim_after.map(|_| payment.payee);
-            for wallet in payee
-                .into_iter()
-                .chain([payment.payer])
-                .filter(|&it| is_here(it))
-            {
-                shard.with_device(DeviceId::Own(wallet), |_, _| {});
+        for payments in world.plan.payments.chunks(PAYMENTS_A_TURN) {
+            for payment in payments {
+                if is_here(payment.payer) {
+                    shard.with_device(DeviceId::Own(payment.payer), |_, _| {});
+                }
+                if payment.claim_after.is_some() && is_here(payment.payee) {
+                    // The bulk's arithmetic remembers the address's key.
+                    shard.with_device(DeviceId::Own(payment.payee), |shard, device| {
+                        _ = shard.is_in_bulk.then(|| device.wallet.address());
+                    });
+                }
             }
+            tokio::task::yield_now().await;
         }
         shard.start_watching(
             (0..workload.wallets.0.min(FIRST_PHONE)).filter(|&server| is_here(server)),
@@ -275,6 +284,10 @@ impl<'a> Shard<'a> {
         if let Some(due) = undone.min().filter(|&due| due < end) {
             self.note_lateness(due, end - 1);
         }
+        for (due, _) in std::mem::take(&mut self.taps) {
+            self.note_taps(due, 1, Ms::MAX);
+        }
+        self.evidence.socket_shortages += self.own.take_shortages();
         let beliefs = self.devices.iter().flatten().map(|device| Belief {
             wallet: device.owner,
             nonce: device
@@ -325,7 +338,7 @@ impl<'a> Shard<'a> {
         let Some(due) = self.next_due().filter(|&due| due <= self.now) else {
             return false;
         };
-        let began = self.now;
+        let (began, taps_left) = (self.now, self.taps.len());
         while let Some((_, payment)) = self.taps.pop_if(|tap| tap.0 == due) {
             self.tap(payment, due);
         }
@@ -345,15 +358,27 @@ impl<'a> Shard<'a> {
             started = self.now;
             self.perform(due, task);
         }
+        let mut since = due;
         if self.world.placement.is_for_a_loner(self.index) {
             // What waits for the wallet's own work is that wallet's wait, and delays nobody else.
-            self.note_lateness(due.max(self.worked_until).min(began), began);
+            (since, started) = (due.max(self.worked_until).min(began), began);
             self.read_clock();
             self.worked_until = self.now;
-        } else {
-            self.note_lateness(due, started);
         }
+        self.note_lateness(since, started);
+        self.note_taps(due, (taps_left - self.taps.len()) as u32, started - since);
         true
+    }
+
+    fn note_taps(&mut self, due: Ms, count: u32, late_ms: Ms) {
+        let second = self.evidence.second(due);
+        if self.is_in_bulk {
+            return second.bulk_taps.note(count, late_ms);
+        }
+        second.real_taps.note(count, late_ms);
+        if late_ms <= LATE_TAP_MS {
+            self.own.hand_on_taps(due, count);
+        }
     }
 
     fn run_chore(&mut self) -> bool {
@@ -363,6 +388,7 @@ impl<'a> Shard<'a> {
         self.evidence
             .second(self.now)
             .note_lateness(GeneratorPart::Chores, self.now - due);
+        self.evidence.second(due).chores.note(1, self.now - due);
         self.perform(due, task);
         true
     }
@@ -432,6 +458,7 @@ impl<'a> Shard<'a> {
             Task::StartStale(spare) => self.start_stale(spare),
             Task::PollTip => self.poll_tip(),
             Task::Hear(news) => self.hear(news),
+            Task::Reply(reply) => self.hear_reply(reply.0, reply.1),
             Task::Close(owner, connection) => self.close(owner, connection),
             Task::CloseApp(id) => self.with_device(id, Self::close_app),
         }

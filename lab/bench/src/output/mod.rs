@@ -1,10 +1,12 @@
 //! The files that a run leaves behind.
 
+mod bulk;
 mod report;
 mod summary;
 mod tables;
 mod text;
 mod trouble;
+mod validity;
 mod waits;
 
 use std::{fs, path::Path};
@@ -19,7 +21,7 @@ use crate::{
     draws::{Presence, Traits},
     plan::{Kind, Payment, PaymentId, Plan},
     record::{Record, Row},
-    workload::{FIRST_PHONE, Ms, Workload},
+    workload::{FIRST_PHONE, Ms, WalletId, Workload, stays_real},
 };
 
 /// A finished and audited run.
@@ -56,6 +58,7 @@ impl Run<'_> {
             tables::write_rows(&dir.join("generator.csv"), &tables::generator(self))?;
             tables::write_rows(&dir.join("gateways.csv"), &tables::gateways(self))?;
             tables::write_rows(&dir.join("calls.csv"), &calls)?;
+            tables::write_rows(&dir.join("waits.csv"), &bulk::wait_counts(&taps))?;
             fs::write(
                 dir.join("report.html"),
                 report::render(self, &taps, &seconds, &summary),
@@ -63,6 +66,10 @@ impl Run<'_> {
             Ok(summary)
         };
         write().with_context(|| format!("cannot write the results into {}", dir.display()))
+    }
+
+    fn is_real(&self, wallet: WalletId) -> bool {
+        !self.record.has_bulk || stays_real(wallet)
     }
 
     /// Every payment that was tapped, in order of time.
@@ -79,6 +86,7 @@ impl Run<'_> {
                 can_self_prove,
                 impatient,
                 cold: payer.presence == Presence::Cold,
+                is_real: self.is_real(payment.payer),
             })
         };
         let mut taps: Vec<_> = self.plan.iter().filter_map(tap).collect();
@@ -95,6 +103,8 @@ struct Tap<'a> {
     can_self_prove: bool,
     impatient: bool,
     cold: bool,
+    /// Its payer is not in the bulk.
+    is_real: bool,
 }
 
 impl Tap<'_> {
@@ -112,8 +122,13 @@ impl Tap<'_> {
         ]
     }
 
-    /// A `rate` tap by a phone, with no flag but perhaps `except`.
+    /// The headline waits are these taps'.
     fn is_plain(&self, except: Option<&str>) -> bool {
+        self.is_real && self.has_only(except)
+    }
+
+    /// A `rate` tap by a phone, with no flag but perhaps `except`.
+    fn has_only(&self, except: Option<&str>) -> bool {
         self.payment.kind == Kind::Rate
             && self.payment.payer >= FIRST_PHONE
             && self

@@ -9,8 +9,10 @@ use tally_proof::PROOF_TIME;
 
 use super::{
     Run, Tap,
+    bulk::Bulk,
     tables::Second,
     trouble::{CALM_P99_MS, Calls, Trouble},
+    validity::Validity,
     waits::{Waits, between, within},
 };
 use crate::{
@@ -22,8 +24,6 @@ use crate::{
 
 const WINDOW_S: u32 = 10;
 const WINDOW_MS: Ms = WINDOW_S * 1000;
-/// A run measures nothing if the generator is later than this in over 1% of its seconds.
-const LATE_MS: Ms = 100;
 /// A replica this close to the tip has caught up.
 const CAUGHT_UP_BLOCKS: u64 = 10;
 
@@ -33,8 +33,12 @@ pub struct Summary {
     pub seed: i64,
     pub replicas: u32,
     pub prove_mode: ProveMode,
-    pub valid: bool,
-    pub late_seconds: usize,
+    pub start_unix_ms: u64,
+    /// The median and the p99.
+    pub rtt_ms: [f64; 2],
+    #[serde(flatten)]
+    pub validity: Validity,
+    pub bulk: Option<Bulk>,
     pub violations: Violations,
     pub late_by_the_clock: u64,
     pub expired_lag: Option<Waits>,
@@ -122,10 +126,6 @@ fn sum(seconds: &[Second], column: impl Fn(&Second) -> u64) -> f64 {
 impl Summary {
     pub(super) fn new(run: &Run, taps: &[Tap], seconds: &[Second], calls: &[Calls]) -> Self {
         let workload = run.workload;
-        let late_seconds = seconds
-            .iter()
-            .filter(|second| second.generator_late_ms > LATE_MS)
-            .count();
         let plateau = workload.rate.plateau();
         let on_plateau = within(taps, ms(plateau.start)..ms(plateau.end));
         let plateau = seconds
@@ -160,6 +160,7 @@ impl Summary {
             Waits::of(
                 taps.iter()
                     .filter(|tap| payees.contains(&tap.payment.payee))
+                    .filter(|tap| tap.payment.payee < FIRST_PHONE || run.is_real(tap.payment.payee))
                     .filter_map(Tap::claim_lag),
             )
         };
@@ -179,8 +180,10 @@ impl Summary {
             seed: workload.seed,
             replicas: workload.replicas.0,
             prove_mode: workload.prove_mode,
-            valid: late_seconds * 100 <= seconds.len(),
-            late_seconds,
+            start_unix_ms: run.record.start_unix_ms,
+            rtt_ms: [workload.rtt_ms.median, workload.rtt_ms.p99],
+            validity: Validity::new(run.record, end, workload.run_end()),
+            bulk: run.record.has_bulk.then(|| Bulk::new(taps)),
             violations: run.findings.violations,
             late_by_the_clock: run.findings.late_by_the_clock,
             expired_lag,

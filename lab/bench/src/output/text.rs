@@ -68,13 +68,14 @@ impl Display for Summary {
         )?;
         self.write_faults(f)?;
         self.write_trouble(f)?;
+        write!(f, "{}", self.validity)?;
         self.write_headline(f)
     }
 }
 
 impl Summary {
     fn write_waits(&self, f: &mut Formatter) -> fmt::Result {
-        let worst = self.ordinary_worst_10s;
+        let (worst, bulk) = (self.ordinary_worst_10s, self.bulk.as_ref());
         let elsewhere = self
             .ordinary_away_from_faults
             .filter(|_| !self.faults.is_empty());
@@ -96,6 +97,8 @@ impl Summary {
                 self.cold_calm.filter(|_| !self.faults.is_empty()),
             ),
             ("  at the highest rate".to_owned(), self.cold_plateau),
+            ("the bulk's ordinary wait".to_owned(), bulk.and_then(|it| it.ordinary)),
+            ("the bulk's cold wait".to_owned(), bulk.and_then(|it| it.cold)),
             ("notice".to_owned(), self.notice),
             ("impatient phones' wait".to_owned(), self.impatient),
             ("wait of all taps".to_owned(), self.all_taps),
@@ -254,14 +257,11 @@ impl Summary {
             true => "audit clean".to_owned(),
             false => format!("AUDIT FAILED: {}", found.join(", ")),
         };
-        let validity = match self.valid {
-            true => "run valid".to_owned(),
-            false => format!(
-                "THIS RUN MEASURES NOTHING: the generator was over 100 ms late in {} seconds",
-                self.late_seconds
-            ),
+        let validity = match self.validity.flaw() {
+            None => "run valid".to_owned(),
+            Some(flaw) => format!("THIS RUN MEASURES NOTHING: {flaw}"),
         };
-        [(audit, found.is_empty()), (validity, self.valid)]
+        [(audit, found.is_empty()), (validity, self.validity.valid)]
     }
 
     fn write_headline(&self, f: &mut Formatter) -> fmt::Result {
@@ -293,6 +293,11 @@ impl Summary {
         }
         if let Some(slowest) = self.burst_completion_ms.iter().copied().reduce(f64::max) {
             write!(f, " | slowest burst {slowest}")?;
+        }
+        match self.bulk.as_ref().map(|it| it.agrees) {
+            Some(true) => write!(f, " | the bulk's waits agree")?,
+            Some(false) => write!(f, " | THE BULK'S WAITS DIFFER")?,
+            None => {}
         }
         let [(audit, _), (validity, _)] = self.verdicts();
         write!(

@@ -1,8 +1,10 @@
 //! Phones with connections of their own.
 //!
-//! Their wallets live in the generator like any other, and their clients in child processes, since
-//! one process may not be allowed as many sockets as a workload needs. This is the parent's side.
+//! Their wallets live in the generator like any other. So do the clients of the bulk's cold phones, which
+//! share their UDP sockets. Other clients are in child processes, since one process may not be allowed as
+//! many sockets as a workload needs. This is the parent's side.
 
+mod clients;
 mod delay;
 mod network;
 mod news;
@@ -24,6 +26,8 @@ use tokio::{
 };
 use tokio_util::codec::LengthDelimitedCodec;
 
+pub(crate) use clients::Clients;
+pub(crate) use network::{Ports, SharedPorts};
 pub use process::run;
 
 use crate::workload::Ms;
@@ -63,6 +67,8 @@ pub(crate) enum News {
     Late(Ms),
     /// What its clients have sent since it last said.
     Sent { calls: u32, handshakes: u32 },
+    /// So many more times, the machine had no socket for a phone.
+    Shortages(u32),
 }
 
 /// Dropping it ends the processes.

@@ -1,16 +1,18 @@
 //! A phone's network: real sockets, with half its round trip added to everything each way.
 
 mod datagrams;
+mod shared;
 
 use std::{
     io, mem,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::{AtomicU32, Ordering::Relaxed}},
     task::{Context, Poll},
     time::Duration,
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use rustix::io::Errno;
 use tally_client::sockets::{Datagrams, Sockets, Stream};
 use tally_node::testing::relay::carry;
 use tokio::{
@@ -19,45 +21,93 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-pub(super) use datagrams::UdpPorts;
+use datagrams::UdpPorts;
+pub(crate) use shared::SharedPorts;
 
 use super::delay::DelayLine;
 use crate::own_address::OwnAddress;
 
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 
+/// Where phones get their UDP sockets.
+pub(crate) enum Ports {
+    /// One for each call.
+    Own,
+    Shared(SharedPorts),
+    /// Datagrams are lost without a word, as behind a firewall.
+    Blocked,
+}
+
+/// What the phones of one runtime share.
+pub(super) struct Network {
+    ports: Ports,
+    own_ports: UdpPorts,
+    shortages: AtomicU32,
+}
+
+impl Network {
+    pub fn new(ports: Ports) -> Self {
+        let line = match &ports {
+            Ports::Shared(shared) => shared.line.clone(),
+            _ => DelayLine::start(),
+        };
+        Self {
+            ports,
+            own_ports: UdpPorts::new(line),
+            shortages: 0.into(),
+        }
+    }
+
+    pub fn take_shortages(&self) -> u32 {
+        self.shortages.swap(0, Relaxed)
+    }
+
+    /// Counts the errors that no real phone would meet.
+    fn note(&self, error: &io::Error) {
+        let shortages = [Errno::MFILE, Errno::NFILE, Errno::ADDRNOTAVAIL, Errno::ADDRINUSE];
+        if Errno::from_io_error(error).is_some_and(|it| shortages.contains(&it)) {
+            self.shortages.fetch_add(1, Relaxed);
+        }
+    }
+}
+
 pub(super) struct PhoneNetwork {
-    pub ports: Arc<UdpPorts>,
+    pub network: Arc<Network>,
     pub device: u64,
     pub one_way: Duration,
-    /// Datagrams are then lost without a word, as behind a firewall.
-    pub blocks_udp: bool,
 }
 
 impl Sockets for PhoneNetwork {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        let (one_way, line) = (self.one_way, self.ports.line.clone());
+        let (one_way, network) = (self.one_way, self.network.clone());
         let connect = OwnAddress(self.device).connect(address);
         // As a task, its steps do not each wake the phone's whole link.
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep(one_way).await;
-            let socket = connect.await;
+            let socket = connect.await.inspect_err(|it| network.note(it));
             sleep(one_way).await;
             Ok(Box::new(DelayedStream {
                 end: socket?,
                 is_relayed: false,
                 one_way,
-                line,
+                line: network.own_ports.line.clone(),
             }) as _)
         }));
         async move { task.await? }.boxed()
     }
 
     fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
-        match self.blocks_udp {
-            true => async { Ok(Box::new(Firewall) as _) }.boxed(),
-            false => self.ports.lend(address, self.one_way),
+        let at_hand: Option<Box<dyn Datagrams>> = match &self.network.ports {
+            Ports::Own => None,
+            Ports::Shared(ports) => ports.join(address, self.one_way),
+            Ports::Blocked => Some(Box::new(Firewall)),
+        };
+        if let Some(socket) = at_hand {
+            return std::future::ready(Ok(socket)).boxed();
         }
+        let network = self.network.clone();
+        let lent = network.own_ports.lend(address, self.one_way);
+        lent.inspect_err(move |it| network.note(it)).boxed()
     }
 }
 
@@ -152,10 +202,9 @@ mod tests {
 
     fn network() -> PhoneNetwork {
         PhoneNetwork {
-            ports: UdpPorts::new(DelayLine::start()).into(),
+            network: Network::new(Ports::Own).into(),
             device: 1,
             one_way: ONE_WAY,
-            blocks_udp: false,
         }
     }
 

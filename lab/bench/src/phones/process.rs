@@ -1,27 +1,19 @@
 //! `tally bench-phones`: holds phones' clients, and makes the calls that its parent orders.
 
-use std::{collections::hash_map::Entry, io, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
-use foldhash::HashMap;
 use futures::StreamExt;
 use prost::Message;
 use tally_api::pb;
-use tally_client::{Client, Gateways, Learned, Sent, Traffic};
+use tally_client::{Gateways, Traffic};
 use tally_node::ClientFile;
 use tokio::{
     net::unix::pipe,
     time::{Instant, sleep_until},
 };
 
-use super::{
-    Connection, News, PhoneCommand,
-    delay::DelayLine,
-    network::{PhoneNetwork, UdpPorts},
-    news::Teller,
-    read_from,
-    visit::Visit,
-};
+use super::{Clients, News, PhoneCommand, Ports, news::Teller, read_from};
 use crate::workload::Ms;
 
 const LATENESS_PROBE: Duration = Duration::from_millis(10);
@@ -42,47 +34,17 @@ async fn obey() -> Result<()> {
     let news = Arc::new(Teller::new(news, file.keyring.clone()));
     let gateways = Gateways::of(&file)?;
     tokio::spawn(report(news.clone(), gateways.clone()));
-    let visit = Visit::make(&gateways).await?;
-    // What each device's client has left in its storage.
-    let mut stored = HashMap::<u64, Learned>::default();
-    let mut open = HashMap::<Connection, (Client, Vec<(u64, Sent)>)>::default();
-    let ports = Arc::new(UdpPorts::new(DelayLine::start()));
+    let ports = if block_udp { Ports::Blocked } else { Ports::Own };
+    let mut clients = Clients::start(&gateways, ports).await?;
     while let Some(order) = orders.next().await {
         match order {
             PhoneCommand::Join { .. } => bail!("the network was named twice"),
-            PhoneCommand::Close(connection) => {
-                if let Some((client, calls)) = open.remove(&connection) {
-                    calls.into_iter().for_each(|(_, call)| call.cancel());
-                    stored.extend(client.take_learned().map(|it| (connection.device, it)));
-                }
-            }
-            PhoneCommand::Woke(on) => open.get(&on).into_iter().for_each(|it| it.0.woke()),
-            PhoneCommand::Cancel { on, id } => {
-                if let Some((_, calls)) = open.get_mut(&on) {
-                    calls
-                        .extract_if(.., |it| it.0 == id)
-                        .for_each(|(_, call)| call.cancel());
-                }
-            }
+            PhoneCommand::Close(on) => clients.close(on),
+            PhoneCommand::Woke(on) => clients.woke(on),
+            PhoneCommand::Cancel { on, id } => clients.cancel(on, id),
             PhoneCommand::Call { on, call } => {
-                let (client, calls) = match open.entry(on) {
-                    Entry::Occupied(it) => it.into_mut(),
-                    Entry::Vacant(place) => {
-                        let sockets = Arc::new(PhoneNetwork {
-                            ports: ports.clone(),
-                            device: on.device,
-                            one_way: Duration::from_millis(on.rtt_ms.into()) / 2,
-                            blocks_udp: block_udp,
-                        });
-                        let learned = stored.get(&on.device).cloned();
-                        let learned = learned.unwrap_or_else(|| visit.by(&on));
-                        let client = Client::phone_over(&gateways, learned, sockets);
-                        client.expect_money(on.expects_money);
-                        place.insert((client, Vec::new()))
-                    }
-                };
                 let (pb::Call { id, body }, news) = (pb::Call::decode(call)?, news.clone());
-                let call = client.send(body.expect("the generator gave it one"), move |body| {
+                clients.call(on, id, body.expect("the generator gave it one"), move |body| {
                     let reply = pb::Reply {
                         id,
                         body: Some(body),
@@ -90,9 +52,10 @@ async fn obey() -> Result<()> {
                     };
                     news.tell(News::Reply(reply.encode_to_vec().into()));
                 });
-                calls.retain(|(_, call)| call.is_under_way());
-                calls.push((id, call));
             }
+        }
+        if let times @ 1.. = clients.take_shortages() {
+            news.tell(News::Shortages(times));
         }
     }
     Ok(())

@@ -25,6 +25,14 @@ pub type WalletId = u32;
 /// Wallets below this id are servers, and the rest are phones.
 pub const FIRST_PHONE: WalletId = 1000;
 
+/// With `--bulk`, the phones whose id this divides stay real. It is a prime, so that they fall evenly
+/// among parts and ranges of ids.
+pub const REAL_ONE_IN: WalletId = 61;
+
+pub fn stays_real(wallet: WalletId) -> bool {
+    wallet >= FIRST_PHONE && wallet.is_multiple_of(REAL_ONE_IN)
+}
+
 /// A run keeps a few hundred bytes in memory for each tap.
 const MAX_TAPS: f64 = 2e8;
 const MAX_OF_A_ROLE: u32 = 192;
