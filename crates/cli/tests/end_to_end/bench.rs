@@ -1,5 +1,7 @@
 //! The benchmarks, on loads that two busy cores can carry.
 
+mod bulk;
+
 use std::{
     collections::BTreeMap,
     fs,

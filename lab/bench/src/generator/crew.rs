@@ -23,7 +23,7 @@ use tokio::{
 use crate::{cores::Cores, workload::Ms};
 
 /// A shard waits this long for its own thread, whose caches hold its data.
-const GRACE_US: u64 = 2000;
+const GRACE_US: u64 = 10_000;
 /// So many tasks run between two looks at the sockets, which is all that a calm turn has.
 const TASKS_A_ROUND: u32 = 4096;
 
