@@ -139,8 +139,8 @@ impl Dispatcher {
         Ok(())
     }
 
-    /// First a job that is beyond its account's share, then a void, then one of the kind that has too
-    /// much of the queue, then one of the same class that came later.
+    /// First a void, then a job that is beyond its account's share, then one of the kind that has too
+    /// much of the queue, then one of the same class that came later. A void pushes out only a void.
     fn victim(&self, now: Time, class: Class, place: Time) -> Option<JobKey> {
         let later_than = |classes, place| {
             let (rank, key) = self.queue.last(classes)?;
@@ -152,13 +152,13 @@ impl Dispatcher {
             (Class::Claim | Class::BulkClaim, false) => self.queue.last(&[Class::Payment]),
             _ => None,
         };
-        let void = self
-            .queue
-            .last(&[Class::Void])
-            .filter(|_| class != Class::Void);
+        let of_another_class = || {
+            let void = self.queue.last(&[Class::Void]).map(|(_, key)| key);
+            void.or_else(|| later_than(&Class::ALL, now + self.config.min_come_back))
+                .or(other_kind.map(|(_, key)| key))
+        };
         let own_class = [class];
-        later_than(&Class::ALL, now + self.config.min_come_back)
-            .or(void.or(other_kind).map(|(_, key)| key))
+        (of_another_class().filter(|_| class != Class::Void))
             .or_else(|| later_than(&own_class, place))
     }
 
@@ -249,21 +249,25 @@ impl Dispatcher {
         f64::from(self.slots().max(1)) / self.proof_time.as_secs_f64()
     }
 
-    /// Proofs a second that a class can count on. Never zero.
+    /// Proofs a second that a class can count on. Never zero, even for voids, which may get none.
     pub(super) fn service_rate(&self, class: Class) -> f64 {
         let capacity = self.capacity();
         let guaranteed = capacity / f64::from(self.config.claim_every);
         let queued = self.queue.counts();
         // A backlog counts as the rate that would clear it in a second.
         let for_payments = self.arrivals_of.payments.per_second + queued.payments as f64;
+        let for_claims = |it| self.arrivals_of[it].per_second + queued[it] as f64;
         let rival = match class {
             Class::Payment if queued.all_claims() == 0 => return capacity,
             Class::Payment => return (capacity - guaranteed).max(guaranteed),
-            Class::Void => return guaranteed.max(capacity - for_payments),
+            Class::Void => {
+                let for_claims: f64 = CLAIMS.map(for_claims).iter().sum();
+                return guaranteed.max(capacity - for_payments - for_claims);
+            }
             Class::Claim => Class::BulkClaim,
             Class::BulkClaim => Class::Claim,
         };
-        let all_claims = guaranteed.max(capacity - for_payments - queued.voids as f64);
+        let all_claims = guaranteed.max(capacity - for_payments);
         all_claims - (queued[rival] as f64).min(all_claims / 2.0)
     }
 }

@@ -13,6 +13,9 @@ pub(super) struct Rank {
 }
 
 /// Admitted jobs that wait for their first slot.
+///
+/// Invariant: a void has a turn only while no payment or claim waits. So however many payments have
+/// failed, the next ones get the same part of the pool.
 #[derive(Default)]
 pub(super) struct Queue {
     /// Each job with its size: the light ones, and the heavy ones.
@@ -21,7 +24,6 @@ pub(super) struct Queue {
     census: ByClass<Census>,
     bytes: ByClass<u64>,
     payments_since_claim: u32,
-    last_was_void: bool,
     last_claim_was_bulk: bool,
 }
 
@@ -51,13 +53,15 @@ impl Queue {
         }
     }
 
-    /// Payments, whose turns voids share, unless neither waits or it is a waiting claim's turn.
+    /// Payments, unless none waits or it is a waiting claim's turn.
     pub fn next_class(&self, claim_every: u32) -> Class {
+        let has_payments = self.census.payments.total() > 0;
         let claims_turn = self.payments_since_claim >= claim_every - 1;
-        let claims = self.next_claims();
-        let others = self.census.payments.total() + self.census.voids.total();
-        let claims = claims.filter(|_| claims_turn || others == 0);
-        claims.unwrap_or(Class::Payment)
+        match self.next_claims() {
+            Some(claims) if claims_turn || !has_payments => claims,
+            _ if has_payments => Class::Payment,
+            _ => Class::Void,
+        }
     }
 
     /// The two kinds of claim take turns, so neither can shut the other out.
@@ -68,10 +72,6 @@ impl Queue {
             [Class::BulkClaim, Class::Claim]
         };
         order.into_iter().find(|&it| self.census[it].total() > 0)
-    }
-
-    pub fn last_was_void(&self) -> bool {
-        self.last_was_void
     }
 
     /// The job of this class whose turn it is.
@@ -88,12 +88,15 @@ impl Queue {
     /// A job of this class got a slot.
     pub fn count_turn(&mut self, class: Class, rank: Rank) {
         self.last_was_heavy[class] = rank.is_heavy;
-        if matches!(class, Class::Payment | Class::Void) {
-            self.last_was_void = class == Class::Void;
-            self.payments_since_claim = self.payments_since_claim.saturating_add(1);
-        } else {
-            self.payments_since_claim = 0;
-            self.last_claim_was_bulk = class == Class::BulkClaim;
+        match class {
+            Class::Payment => {
+                self.payments_since_claim = self.payments_since_claim.saturating_add(1)
+            }
+            Class::Claim | Class::BulkClaim => {
+                self.payments_since_claim = 0;
+                self.last_claim_was_bulk = class == Class::BulkClaim;
+            }
+            Class::Void => {}
         }
     }
 

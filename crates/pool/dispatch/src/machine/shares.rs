@@ -110,16 +110,19 @@ impl Dispatcher {
     /// Gives the prover the job whose turn it is. False if the queue is empty.
     pub(super) fn start_next_queued(&mut self, now: Time, prover: LinkId) -> bool {
         let class = self.queue.next_class(self.config.claim_every);
-        let void = || self.next_void(now).filter(|_| class == Class::Payment);
         let in_line = self.next_in_line(now);
-        let Some(key) = in_line.or_else(void).or_else(|| self.queue.next(class)) else {
+        let Some(key) = in_line.or_else(|| self.queue.next(class)) else {
             return false;
         };
         let entry = &self.jobs[&key];
         let (class, rank) = entry.queued_as().expect("it is queued");
+        // A claim cannot commit before a void below it. A payment's gateway lifts such a void.
+        let is_void_below = |it: &Queued| {
+            it.class == Class::Void && class != Class::Payment && it.order.0 < entry.applicant.nonce
+        };
         // An unchecked job may be a stranger's, whose place the account has no part in.
         let first = (self.shares.jobs_of(entry.applicant.account).iter())
-            .find(|it| it.class == class)
+            .find(|it| it.class == class || is_void_below(it))
             .filter(|_| entry.check == Check::Passed)
             // The line's turns are counted, so only its own jobs get them.
             .filter(|it| in_line.is_none() || self.jobs[&it.key].due.is_some())

@@ -27,7 +27,7 @@ pub enum Class {
     Claim,
     /// A claim of many notes, as a merchant's are. It serves many payments with one proof.
     BulkClaim,
-    /// Moves nothing, and its gateway has said that it can wait.
+    /// Moves nothing, and only makes a failure final.
     Void,
 }
 

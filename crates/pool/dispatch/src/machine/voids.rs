@@ -1,19 +1,14 @@
-//! Transactions that move nothing, and whose senders can wait.
+//! Tells a cancel from a void, for the wallets up to 0.6.0, which mark neither.
 //!
-//! A wallet sends one for each payment that has expired, to make that failure final. After an outage
-//! they all come at once, so they get the slots that payments leave. A cancel looks the same, and is
-//! told apart by the payment that it races: the pool has that, or had it lately with time to spare.
+//! A cancel races a payment: the pool has that, or had it lately with time to spare.
 
 use std::{mem, time::Duration};
 
 use foldhash::HashMap;
 use tally_timing::SLOWEST_ANSWER;
 
-use super::{Applicant, Class, Dispatcher, JobKey, Time};
+use super::{Applicant, Class, Dispatcher, Time};
 
-/// Voids take turns from payments only as far as they must to be proved within this. The rest of a
-/// minute is for the commit, and for the wallet's reads.
-const VOIDS_PROVED_WITHIN: Duration = Duration::from_secs(50);
 /// A payment that has left is remembered for once or twice this long, which outlasts the pause before
 /// a ticket holder's next try.
 const REMEMBERED_FOR: Duration = Duration::from_secs(30);
@@ -56,14 +51,5 @@ impl Dispatcher {
         (payments.map(|it| (it.applicant.nonce, it.deadline)))
             .chain(self.departed.get(void.account))
             .any(|(nonce, deadline)| nonce >= void.nonce && deadline > now + SLOWEST_ANSWER)
-    }
-
-    /// The void that takes the turn of a payment, if one should.
-    pub(super) fn next_void(&self, now: Time) -> Option<JobKey> {
-        let (key, queued) = (self.queue.next(Class::Void)?, self.queue.counts());
-        let at_every_other_turn =
-            Duration::from_secs_f64(2.0 * queued.voids as f64 / self.capacity());
-        let is_due = now + at_every_other_turn >= self.jobs[&key].asked + VOIDS_PROVED_WITHIN;
-        (queued.payments == 0 || (is_due && !self.queue.last_was_void())).then_some(key)
     }
 }

@@ -8,3 +8,4 @@ mod leases;
 mod overload;
 mod pool;
 mod promises;
+mod voids;

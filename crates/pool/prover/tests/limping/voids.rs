@@ -38,13 +38,15 @@ fn twenty_seconds_of_voids_delay_no_payment_and_are_proved_within_a_minute() {
 }
 
 #[test]
-fn voids_are_proved_within_a_minute_in_a_pool_that_payments_fill() {
-    let mut world = busy(105);
-    send_voids(&mut world, 3 * POOL);
+fn voids_get_no_proof_while_payments_fill_the_pool_and_every_spare_one_after() {
+    let mut world = busy(150);
+    send_voids(&mut world, POOL);
+    world.run(secs(70));
+    assert_eq!(world.voids_proved.len(), 0);
+    // The payments of 37 s are still queued.
+    world.rate = 0;
     world.run(secs(40));
-    assert!(world.voids_proved.len() < POOL as usize / 4);
-    world.run(secs(15));
-    assert_eq!(world.voids_proved.len() as u32, 3 * POOL);
+    assert_eq!(world.voids_proved.len() as u32, POOL);
 }
 
 #[test]
