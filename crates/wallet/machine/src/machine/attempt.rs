@@ -329,6 +329,9 @@ impl Step<'_> {
         if let Some(tip) = tip.as_ref().filter(|_| refusal.is_queued) {
             return self.queued(serial, &asked, refusal.expected_wait_ms, tip, false);
         }
+        if self.put_off_void(serial, refusal.retry_after()) {
+            return;
+        }
         let expected = Duration::from_millis(refusal.expected_wait_ms.into());
         let now = self.now;
         // A reclaim moment is not put off for a queue that the device need not join.

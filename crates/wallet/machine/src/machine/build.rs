@@ -20,6 +20,7 @@ use super::{
     Change, Event,
     chain::{Attempt, Device, Goal},
     clock::to_ms,
+    expiry::VoidTime,
     orders::{Stage, Voiding},
     paths::Inputs,
     work::Step,
@@ -84,7 +85,7 @@ impl Step<'_> {
             plan.goal = Goal::Rotation;
             self.save(Change::Keys(self.core.keys.without_seed()));
         }
-        if matches!(plan.goal, Goal::Orders | Goal::Funds | Goal::Race)
+        if self.takes_voids_along(&plan)
             && !plan.passes_a_freeze
             && self.work.orders.to_void().next().is_some()
             && !self.overtakes_a_sent_order(&plan.orders)
@@ -103,6 +104,27 @@ impl Step<'_> {
                 self.has_reached(self.now + RETRY_PAUSE);
                 self.tell(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             }
+        }
+    }
+
+    /// A claim takes only voids that were put off, and only where no rule could refuse it for them and no
+    /// note of a receipt needs the record's room.
+    fn takes_voids_along(&self, plan: &Plan) -> bool {
+        let mut notes = (plan.inputs.iter().flat_map(|it| &it.positions))
+            .filter_map(|at| self.core.notes.get(*at));
+        match plan.goal {
+            Goal::Orders | Goal::Funds | Goal::Race => true,
+            Goal::SafeNotes => {
+                self.work
+                    .orders
+                    .to_void_at(VoidTime::Spread)
+                    .next()
+                    .is_some()
+                    && !self.wants_to_void()
+                    && !self.is_ruled(plan)
+                    && !notes.any(|it| it.is_from_receipt)
+            }
+            Goal::Rotation | Goal::ContestedNotes => false,
         }
     }
 
@@ -288,6 +310,11 @@ impl Step<'_> {
                 .orders
                 .update(key, |it| it.stage = Stage::Riding(serial));
         }
+        let is_void = plan.goal == Goal::Race
+            && signed.intent.moves_nothing()
+            && !plan.voids.is_empty()
+            && !plan.voids.iter().any(|key| self.is_void_awaited(key))
+            && self.race_deadline().is_none();
         self.note_cancels(&signed.intent, &plan.voids);
         for key in &plan.voids {
             self.work
@@ -312,6 +339,7 @@ impl Step<'_> {
             goal: plan.goal,
             keys,
             voids: plan.voids,
+            is_void,
             is_hurried: plan.is_hurried,
             inputs: plan.inputs,
             give_up_at,

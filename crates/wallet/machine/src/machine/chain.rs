@@ -79,6 +79,8 @@ pub(super) struct Attempt {
     pub goal: Goal,
     pub keys: Vec<Key>,
     pub voids: Vec<Key>,
+    /// It does no more than void them, and nobody waits for that.
+    pub is_void: bool,
     /// Its deadline is before its orders' own, to keep a reclaim moment near.
     pub is_hurried: bool,
     pub inputs: Option<Inputs>,

@@ -83,6 +83,12 @@ impl Core {
             .flat_map(|it| it.tries.open.values_mut())
     }
 
+    /// Whether a new try waits for this device's void of `key`.
+    pub fn owes_void_to_a_try(&self, key: &Key) -> bool {
+        let mut tries = self.watched.iter().flat_map(|it| it.tries.open.values());
+        tries.any(|it| it.owed.contains(key))
+    }
+
     /// `settled` was committed at `clock_ms`, and answers these `cancels` of this device.
     pub fn show_voids_to_tries(&mut self, settled: &Settled, cancels: &[Key], clock_ms: u64) {
         for new_try in self.tries() {

@@ -160,6 +160,9 @@ impl<'a> Step<'a> {
             request.skips_store = (question.failures > 0
                 || work.checks.are_for_a_loss(&core.progress))
                 && matches!((question.lane, &question.call), (Lane::Check(it), Call::Header { block }) if *block == Some(it));
+            if let (Lane::Attempt(serial), Call::Prove { .. }) = (question.lane, &question.call) {
+                request.is_void = work.chain.get(serial).map(|it| it.is_void);
+            }
             if question.lane == Lane::Subscription {
                 request.restored_ms = Some(core.progress.restored_ms);
             }
@@ -181,7 +184,11 @@ impl<'a> Step<'a> {
         let mut lost_races = Vec::new();
         let handled = reply.and_then(|response| {
             lost_races = response.lost_races;
-            if !self.work.mailbox.claiming {
+            if matches!(response.answer, Answer::Account(_)) {
+                let pause = response.pool_is_full.then_some(response.defer);
+                self.work.spread.hear_of_pool(self.now, pause);
+            }
+            if !(self.work.mailbox.claiming || response.pool_is_full) {
                 self.work.deferral.hear(self.now, response.defer);
             }
             self.answer(&question, response.answer)

@@ -44,6 +44,9 @@ pub struct Chain {
     pub interval: Duration,
     /// What every answer asks for.
     pub defer: Duration,
+    /// While this is set, an account's answer gives it as the pause of a full pool, and so does the
+    /// refusal of each void.
+    pub full_pool: Option<Duration>,
     /// The most notes or transactions in one answer.
     pub page_size: usize,
     pub rulebook: tally_protocol::Rulebook,
@@ -95,6 +98,7 @@ impl Chain {
             held: Vec::new(),
             lost_races: Default::default(),
             defer: Duration::ZERO,
+            full_pool: None,
             page_size: usize::MAX,
             rulebook: tally_protocol::Rulebook::FIRST,
             least_release: tally_protocol::RELEASE,

@@ -6,6 +6,7 @@ mod chains;
 mod clocks;
 mod currency;
 mod devices;
+mod full_pool;
 mod given_up;
 mod holds;
 mod leaps;

@@ -40,6 +40,9 @@ struct Run {
     taps: BTreeMap<(Key, usize), Tap>,
     kept: Vec<Intent>,
     lost_blocks: bool,
+    /// Fills and empties the pool, in the runs that have overloads.
+    overloads: Option<ChaCha8Rng>,
+    carried_by_claims: usize,
 }
 
 pub fn bad_network(mut luck: ChaCha8Rng) -> Box<dyn FnMut(&Call) -> Fate> {
@@ -72,6 +75,8 @@ impl Run {
             taps: BTreeMap::new(),
             kept: Vec::new(),
             lost_blocks: false,
+            overloads: None,
+            carried_by_claims: 0,
             world,
         }
     }
@@ -81,6 +86,12 @@ impl Run {
     }
 
     fn step(&mut self, step: u64) {
+        if let Some(rng) = &mut self.overloads
+            && rng.random_ratio(1, 20)
+        {
+            let pause = SECOND * rng.random_range(0..12);
+            self.world.chain.full_pool = rng.random_bool(0.7).then_some(pause);
+        }
         let (d, account) = (self.rng.random_range(..3usize), self.account());
         let (world, rng, device) = (&mut self.world, &mut self.rng, &mut self.devices[d]);
         device.network = bad_network(ChaCha8Rng::seed_from_u64(rng.random()));
@@ -208,6 +219,9 @@ impl Run {
             Event::Expired { key } => {
                 return self.taps.get_mut(&(key, d)).unwrap().has_expired = true;
             }
+            Event::Settled(it) if it.own && it.intent.is_claim() => {
+                return self.carried_by_claims += it.voided.len();
+            }
             Event::LockedOut => return self.locked_out[d] = true,
             Event::BlocksLost { .. } => return assert!(self.lost_blocks, "run {}", self.number),
             _ => return,
@@ -220,7 +234,7 @@ impl Run {
 
     /// The network heals, and the gateway goes on trying all that it has kept.
     fn finish(&mut self) {
-        self.world.chain.pool_wait = None;
+        (self.world.chain.pool_wait, self.world.chain.full_pool) = (None, None);
         for device in &mut self.devices {
             device.network = Box::new(|_| Fate::Deliver);
             device.break_connection(self.world.now);
@@ -329,6 +343,18 @@ fn run(number: u64) {
     run.check();
 }
 
+/// Returns how many voids a claim took along, and how many were sent by themselves.
+fn run_with_overloads(number: u64) -> [usize; 2] {
+    let mut run = Run::new(number);
+    run.overloads = Some(ChaCha8Rng::seed_from_u64(!number));
+    (0..STEPS).for_each(|step| run.step(step));
+    run.finish();
+    let marks = run.devices.iter().flat_map(|it| &it.marks);
+    let counts = [run.carried_by_claims, marks.filter(|it| **it).count()];
+    run.check();
+    counts
+}
+
 fn run_with_a_restore(number: u64) {
     let mut run = Run::new(number);
     (0..STEPS / 2).for_each(|step| run.step(step));
@@ -345,6 +371,22 @@ fn whatever_a_restore_loses_every_device_comes_to_agree_with_the_chain() {
 #[test]
 fn whatever_happens_each_key_is_paid_at_most_once_in_time_and_answered_truly() {
     (0..40).chain([156]).for_each(run);
+}
+
+#[test]
+fn the_same_holds_while_a_full_pool_puts_voids_off() {
+    let counts = Vec::from_iter((0..40).map(run_with_overloads));
+    assert!(
+        [0, 1]
+            .iter()
+            .all(|kind| counts.iter().any(|it| it[*kind] > 0))
+    );
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn the_same_holds_in_thousands_of_overloads() {
+    (40..2000).for_each(|number| _ = run_with_overloads(number));
 }
 
 #[test]

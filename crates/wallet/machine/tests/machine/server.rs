@@ -162,11 +162,12 @@ impl Chain {
             }
             other => panic!("no wallet asks {other:?}"),
         };
+        let full_pool = self.full_pool.filter(|_| matches!(call, Call::Account(_)));
         Some(Response {
             height: self.tip().height,
             lost_races: self.lost_races_with(call, &answer),
-            defer: self.defer,
-            pool_is_full: false,
+            defer: full_pool.unwrap_or(self.defer),
+            pool_is_full: full_pool.is_some(),
             answer,
         })
     }

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tally_api::{Answer, Call, Refusal, Request, Response};
+use tally_api::{Answer, Call, Cause, Refusal, Request, Response};
 use tally_kernel::{Address, SignedIntent};
 use tally_protocol::{Directive, Genesis, Hash, HeaderChecker, NeverReason, Outcome, VERSION};
 use tally_wallet_machine::{
@@ -52,6 +52,8 @@ pub struct Device {
     pub wallet: Wallet,
     pub events: Vec<Event>,
     pub sent: Vec<(Time, Call)>,
+    /// Whether each `Prove` among them said that it is a void.
+    pub marks: Vec<bool>,
     /// How many of those came with a sound pass for its newest attempt.
     pub passes: usize,
     pub network: Box<dyn FnMut(&Call) -> Fate>,
@@ -102,6 +104,7 @@ impl Device {
             wallet,
             events: Vec::new(),
             sent: Vec::new(),
+            marks: Vec::new(),
             passes: 0,
             network: Box::new(|_| Fate::Deliver),
             proof_time: Duration::ZERO,
@@ -395,7 +398,11 @@ impl World {
             let network = self.headers.genesis().network();
             device.passes += usize::from(pass.is_for(&network, &attempt.intent));
         }
-        let fate = (device.network)(&request.call);
+        let mut fate = (device.network)(&request.call);
+        device.marks.extend(request.is_void);
+        if let (Some(true), Some(pause)) = (request.is_void, self.chain.full_pool) {
+            fate = Fate::refuse(Refusal::new(Cause::PoolFull, "full").with_retry_after(pause));
+        }
         let (height, tip) = (self.chain.tip().height, || self.chain.signed_tip().into());
         let mut say = |outcome| {
             let answer = Answer::Outcome(outcome);
