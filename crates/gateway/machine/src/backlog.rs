@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A pool that needs this long for its queue is full. A shorter queue of voids keeps its slots busy.
-const FULL_POOL: Duration = SLOWEST_ANSWER;
+const FULL_POOL: Duration = PROOF.saturating_mul(5);
 /// Wallets ask again after so many times as long as the pool has had no slot to spare.
 const PAUSE_FACTOR: u32 = 4;
 
@@ -82,7 +82,7 @@ impl Backlog {
         if let (ReplyBody::Account(proof), Some(since)) = (reply, self.pool_busy_since)
             && self.pool_is_full
         {
-            let pause = (PAUSE_FACTOR * (now - since)).clamp(FULL_POOL, MAX_DEFER);
+            let pause = (PAUSE_FACTOR * (now - since)).clamp(SLOWEST_ANSWER, MAX_DEFER);
             (proof.pool_is_full, proof.defer_ms) = (true, proof.defer_ms.max(millis(pause)));
         }
     }

@@ -3,6 +3,8 @@
 //! The queue is sorted by place, which is the time of first asking. When it is full, an earlier
 //! place pushes out the latest. No room is ever kept for a ticket holder.
 
+mod overload;
+
 use std::time::Duration;
 
 use smallvec::smallvec;
@@ -60,9 +62,9 @@ impl Dispatcher {
         if !is_bound && self.parked_bytes + request.job.bytes > MAX_PARKED_BYTES {
             return self.refuse(caller, &Cause::Full.refusal(RETRY_PAUSE / 2));
         }
-        if let Err(cause) = self.make_room(now, place, &request) {
+        if let Err((cause, pause)) = self.make_room(now, place, &request) {
             self.departed.insert(applicant, deadline);
-            let refusal = self.give_ticket(now, applicant, place, cause);
+            let refusal = self.give_ticket(now, applicant, place, cause, pause);
             return self.refuse(caller, &refusal);
         }
 
@@ -120,20 +122,29 @@ impl Dispatcher {
         Some(self.expected_wait(now, class, rank.place))
     }
 
-    /// Decides whether a job may stay, pushing out others if that makes it fit.
-    fn make_room(&mut self, now: Time, place: Time, request: &Request) -> Result<(), Cause> {
+    /// Decides whether a job may stay, pushing out others if that makes it fit. A refusal may have a pause
+    /// of its own, in place of the time until there is room.
+    fn make_room(
+        &mut self,
+        now: Time,
+        place: Time,
+        request: &Request,
+    ) -> Result<(), (Cause, Option<Duration>)> {
         let (class, bytes) = (request.applicant.class, request.job.bytes);
         if request.held && self.held_bytes + bytes > self.config.max_bytes / HELD_PART {
-            return Err(Cause::Full);
+            return Err((Cause::Full, None));
         }
         if !request.held && self.free_slots() > 0 {
             return Ok(());
         }
         if (request.own_proof).is_some_and(|own| own < self.expected_wait(now, class, place)) {
-            return Err(Cause::FasterOnDevice);
+            return Err((Cause::FasterOnDevice, None));
+        }
+        if let Some(pause) = self.pause_for(now, request) {
+            return Err((Cause::Full, Some(pause)));
         }
         while self.bytes - self.parked_bytes + bytes > self.config.max_bytes {
-            let victim = self.victim(now, class, place).ok_or(Cause::Full)?;
+            let victim = self.victim(now, class, place).ok_or((Cause::Full, None))?;
             self.evict(now, victim);
         }
         Ok(())
@@ -166,7 +177,7 @@ impl Dispatcher {
     pub(super) fn evict(&mut self, now: Time, key: JobKey) {
         if let Some(entry) = self.remove_job(now, key) {
             self.departed.insert(entry.applicant, entry.deadline);
-            let refusal = self.give_ticket(now, entry.applicant, entry.asked, Cause::Full);
+            let refusal = self.give_ticket(now, entry.applicant, entry.asked, Cause::Full, None);
             for caller in entry.callers {
                 self.refuse(caller, &refusal);
             }
@@ -187,10 +198,11 @@ impl Dispatcher {
         applicant: Applicant,
         place: Time,
         cause: Cause,
+        pause: Option<Duration>,
     ) -> wire::Refused {
         let in_queue = self.expected_wait(now, applicant.class, place);
         let in_line = match cause {
-            Cause::Full => self.time_in_line(applicant.class, place),
+            Cause::Full => pause.unwrap_or_else(|| self.time_in_line(applicant.class, place)),
             _ => Duration::ZERO,
         };
         // A hiccup looks just like the start of a surge, and nobody can be called back early. So an
@@ -199,8 +211,8 @@ impl Dispatcher {
             .saturating_sub(self.last_idle)
             .min(self.config.max_come_back);
         let spread = 1.0 - COME_BACK_SPREAD * f64::from(applicant.account as u8) / 256.0;
-        let retry_after =
-            ((in_line + in_queue / 2).min(latest).mul_f64(spread)).max(self.config.min_come_back);
+        let pause = pause.unwrap_or((in_line + in_queue / 2).min(latest));
+        let retry_after = pause.mul_f64(spread).max(self.config.min_come_back);
         let ticket = Ticket {
             applicant,
             place,

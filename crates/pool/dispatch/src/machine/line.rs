@@ -83,6 +83,10 @@ impl Line {
         self.booked.add(due.start);
     }
 
+    pub fn keeps_room_for(&self, key: JobKey) -> bool {
+        self.away.contains_key(&key)
+    }
+
     pub fn free_room(&mut self, key: JobKey) {
         if let Some(due) = self.away.remove(&key) {
             self.booked.remove(due.start);

@@ -43,14 +43,18 @@ struct Account {
 
 /// The accounts that have checked jobs in the queue. Proofs from a time of plenty leave no debt.
 #[derive(Default)]
-pub(super) struct Shares(HashMap<u64, Box<Account>>);
+pub(super) struct Shares {
+    accounts: HashMap<u64, Box<Account>>,
+    /// Of all their jobs.
+    pub counts: ByClass<u64>,
+}
 
 impl Shares {
     pub fn remove(&mut self, account: u64, key: JobKey) {
-        if let MapEntry::Occupied(mut account) = self.0.entry(account)
+        if let MapEntry::Occupied(mut account) = self.accounts.entry(account)
             && let Some(index) = account.get().jobs.iter().position(|job| job.key == key)
         {
-            account.get_mut().jobs.remove(index);
+            self.counts[account.get_mut().jobs.remove(index).class] -= 1;
             if account.get().jobs.is_empty() {
                 account.remove();
             }
@@ -69,7 +73,7 @@ impl Shares {
     }
 
     fn jobs_of(&self, account: u64) -> &[Queued] {
-        self.0.get(&account).map_or(&[], |it| &it.jobs)
+        self.accounts.get(&account).map_or(&[], |it| &it.jobs)
     }
 }
 
@@ -94,7 +98,8 @@ impl Dispatcher {
             // A claim that a payment takes along goes to the back. Its place is no payment's.
             None => (replaced.into_iter()).for_each(|(key, it)| self.queue_at(key, it, now, false)),
         }
-        let account = self.shares.0.entry(applicant.account).or_default();
+        self.shares.counts[class] += 1;
+        let account = self.shares.accounts.entry(applicant.account).or_default();
         let index = account.jobs.partition_point(|it| it.order < order);
         account.jobs.insert(index, Queued { key, order, class });
         account.is_heavy |= account.jobs.len() > LIGHT_JOBS || proofs > LIGHT_JOBS as f64;

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::{ByClass, Class, Ticket, Time};
 
@@ -8,6 +8,8 @@ use super::{ByClass, Class, Ticket, Time};
 pub(super) struct TurnedAway {
     /// By the second of their time to come back.
     due: BTreeMap<u64, ByClass<u64>>,
+    /// From the first payment that had too little time for the queue to the latest, with no long gap.
+    pub overload: Option<Range<Time>>,
 }
 
 impl TurnedAway {

@@ -183,3 +183,117 @@ fn a_queue_of_the_shipped_size_refuses_nobody_and_quotes_true_waits() {
         errors.iter().max()
     );
 }
+
+/// What became of one payer of [`surge`].
+struct Payer {
+    tapped: Time,
+    refusals: Vec<Duration>,
+    waited: Option<Duration>,
+}
+
+/// So many `times` the slots' rate for 30 s, and then half of it for a minute and a `deadline`. Those
+/// who are refused come back as told, while they have time.
+fn surge(times: u64, deadline: Duration) -> (Vec<Payer>, Counters) {
+    let mut pool = Pool::new(SLOTS.into(), 1);
+    let (start, mut payers) = (pool.now, Vec::<Payer>::new());
+    let mut returns = BTreeMap::<Time, Vec<(u64, Option<Ticket>)>>::new();
+    for step in 0..(secs(90) + 2 * deadline).div_duration_f64(STEP) as u64 {
+        let now = pool.now - start;
+        let taps = match now < secs(30) {
+            true => times,
+            false => step % 2 * u64::from(now < secs(90) + deadline),
+        };
+        let later = returns.split_off(&(now + STEP));
+        let back = std::mem::replace(&mut returns, later)
+            .into_values()
+            .flatten();
+        let new = (payers.len() as u64..).take(taps as usize);
+        payers.extend(new.clone().map(|_| Payer {
+            tapped: now,
+            refusals: Vec::new(),
+            waited: None,
+        }));
+        for (number, ticket) in back.chain(new.map(|it| (it, None))) {
+            pool.ask(Request {
+                time_left: (payers[number as usize].tapped + deadline).saturating_sub(now),
+                ticket: signed(ticket),
+                ..payment(number)
+            });
+        }
+        pool.run(STEP);
+        for (number, answer) in pool.answers.drain(..) {
+            let payer = &mut payers[number as usize];
+            match answer {
+                Answer::Proved(_) => payer.waited = Some(now + STEP - payer.tapped),
+                Answer::Refused(it) if it.cause == Cause::Full => {
+                    payer.refusals.push(it.retry_after);
+                    if now + it.retry_after + secs(1) < payer.tapped + deadline {
+                        let back = returns.entry(now + it.retry_after).or_default();
+                        back.push((number, it.ticket));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    (payers, pool.figures().counters)
+}
+
+#[test]
+fn what_the_pool_cannot_prove_in_time_is_refused_at_once_and_calm_is_back_within_a_deadline() {
+    for times in [2, 4, 10] {
+        let (payers, counters) = surge(times, secs(8));
+        let ends = payers.iter().filter_map(|it| Some(it.tapped + it.waited?));
+        let proved_in_surge = ends.filter(|it| *it <= secs(30)).count();
+        assert!(proved_in_surge >= 2950, "{times}: {proved_in_surge}");
+        assert!(
+            100 * counters.out_of_time < counters.offered.payments,
+            "{times}: {counters:?}"
+        );
+        let after = payers.iter().filter(|it| it.tapped >= secs(38));
+        let longest = after.map(|it| it.waited.expect("it is paid")).max();
+        assert!(longest <= Some(2 * PROOF), "{times}: {longest:?}");
+    }
+}
+
+#[test]
+fn a_refusals_pause_follows_the_overload() {
+    let (payers, _) = surge(10, secs(8));
+    let first_pauses = |from, to| {
+        let tapped = payers
+            .iter()
+            .filter(move |it| (from..to).contains(&it.tapped));
+        tapped.filter_map(|it| it.refusals.first().copied())
+    };
+    assert!(first_pauses(secs(0), secs(2)).max().unwrap() < secs(2));
+    assert!(first_pauses(secs(15), secs(30)).min().unwrap() > secs(8));
+    assert!(first_pauses(secs(0), secs(90)).max().unwrap() <= secs(25));
+}
+
+#[test]
+fn a_surge_that_the_pool_can_work_off_in_time_refuses_nobody() {
+    let (payers, counters) = surge(4, secs(120));
+    assert!(payers.iter().all(|it| it.waited.is_some()));
+    assert_eq!(counters.refusals, 0);
+}
+
+#[test]
+fn a_job_that_may_have_been_promised_is_not_turned_away_by_an_overload() {
+    let mut pool = Pool::new(1, 1);
+    (0..100).for_each(|number| pool.ask(payment(number)));
+    pool.run(STEP);
+    let hurried = |number| Request {
+        time_left: secs(10),
+        ..payment(number)
+    };
+    assert_eq!(pool.refusal_of(hurried(100)).cause, Cause::Full);
+    pool.ask(Request {
+        moved: true,
+        ..hurried(101)
+    });
+    pool.ask(Request {
+        waited: secs(1),
+        ..hurried(102)
+    });
+    assert_eq!(pool.figures().queued.payments, 101);
+}

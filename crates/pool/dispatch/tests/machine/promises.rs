@@ -255,11 +255,10 @@ fn a_burst_of_short_chains_is_promised_no_more_than_the_pool_can_prove() {
         for account in 0..150 {
             let number = |nonce| 4 * account + nonce;
             for nonce in nonces {
-                pool.ask(Request {
+                pool.ask(checked(
                     time_left,
-                    check: true,
-                    ..link(payment(number(nonce)), account, nonce)
-                });
+                    link(payment(number(nonce)), account, nonce),
+                ));
             }
             pool.run(ms(20));
             for number in (1..=4).map(number) {
@@ -280,10 +279,12 @@ fn a_burst_of_short_chains_is_promised_no_more_than_the_pool_can_prove() {
     }
 }
 
+/// An overload turns no job away that has moved, so the line meets every one of these.
 fn checked(time_left: Duration, request: Request) -> Request {
     Request {
         time_left,
         check: true,
+        moved: true,
         ..request
     }
 }

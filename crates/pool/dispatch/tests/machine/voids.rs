@@ -104,13 +104,24 @@ fn a_claim_gives_its_turn_to_the_void_that_it_is_built_on() {
 
 #[test]
 fn a_void_pushes_no_payment_out_of_a_full_queue_and_is_the_first_to_go() {
-    let mut pool = Pool::holding(20, 1);
+    let mut pool = Pool::holding(10, 1);
     pool.ask(payment(0));
     pool.ask(void(1));
-    (1..19).for_each(|nonce| pool.ask(link(payment(nonce), 7, nonce)));
+    (1..9).for_each(|nonce| pool.ask(link(payment(nonce), 7, nonce)));
     pool.run(ms(100));
     assert_eq!(pool.refusal_of(void(2)).cause, Cause::Full);
     pool.ask(claim(100));
     let refused = Vec::from_iter(pool.answers.iter().map(|it| it.0));
     assert_eq!(refused, [FIRST_VOID + 2, FIRST_VOID + 1]);
+}
+
+#[test]
+fn a_full_pool_keeps_few_voids_and_gives_the_rest_a_pause_that_follows_the_overload() {
+    let mut pool = Pool::new(1, 10);
+    (0..110).for_each(|number| pool.ask(void(number)));
+    assert_eq!(pool.answers, []);
+    (0..5000).for_each(|number| pool.ask(payment(number)));
+    assert!(pool.refusal_of(void(200)).retry_after < secs(1));
+    pool.run(secs(90));
+    assert!((secs(36)..=secs(45)).contains(&pool.refusal_of(void(200)).retry_after));
 }
