@@ -30,7 +30,8 @@ const CLOCK_START_MS: u64 = 1_000_000_000;
 pub struct Question {
     pub device: usize,
     gateway: usize,
-    call: CallId,
+    /// `None` for a call that is not its wallet's.
+    call: Option<CallId>,
     pub request: Rc<Request>,
     pub asked_at: Time,
 }
@@ -41,7 +42,7 @@ impl Question {
         Self {
             device: usize::MAX,
             gateway,
-            call: 0,
+            call: None,
             request: Rc::new(call.at_least(0)),
             asked_at: now,
         }
@@ -245,7 +246,7 @@ impl World {
                     }
                     self.devices[index].store.apply(change)?;
                 }
-                Output::Send { call, request } => self.ask(index, call, request)?,
+                Output::Send { call, request } => self.ask(index, Some(call), request)?,
                 Output::Prove(job) => {
                     let (Proving::Either(takes) | Proving::Device(takes)) = it.proving else {
                         bail!("a phone that cannot prove was asked to");
@@ -285,7 +286,15 @@ impl World {
         Ok(())
     }
 
-    fn ask(&mut self, index: usize, call: CallId, request: Request) -> Result<()> {
+    /// Its app shows the balance, without the wallet.
+    pub fn read_own_account(&mut self, index: usize) -> Result<()> {
+        let it = &self.devices[index];
+        let request =
+            Call::Account(it.wallet.account()).at_least(it.store.saved.progress.seen.height);
+        self.ask(index, None, request)
+    }
+
+    fn ask(&mut self, index: usize, call: Option<CallId>, request: Request) -> Result<()> {
         let (it, node) = (&mut self.devices[index], Node::Device(index));
         let is_probe = request == Call::TIP.at_least(0);
         let allows_older = request.min_height < it.store.saved.progress.seen.height;
@@ -304,12 +313,12 @@ impl World {
         let gateway = Node::Gateway(to);
         let asked = std::fmt::from_fn(|f| f.pad(&format!("{:?}", question.request.call)));
         (self.net).trace(format_args!(
-            "{node:?} asks {gateway:?}: {call} {asked:.24}"
+            "{node:?} asks {gateway:?}: {call:?} {asked:.24}"
         ));
         let link = self.net.open(node, gateway, SILENCE, move |world| {
             world.reply_arrived(&lost, None)
         });
-        if let Some(earlier) = it.calls.insert(call, link) {
+        if let Some(earlier) = call.and_then(|call| it.calls.insert(call, link)) {
             self.net.hang_up(earlier, node);
         }
         for _ in 0..COPIES * u32::from(self.net.chance(self.net.fault_rates.repeat)) {
@@ -337,7 +346,10 @@ impl World {
     }
 
     pub fn reply_arrived(&mut self, question: &Question, heard: Heard) -> Result<()> {
-        let (index, call) = (question.device, question.call);
+        let (index, Some(call)) = (question.device, question.call) else {
+            self.read_ended(matches!(heard, Some(Ok(_))));
+            return Ok(());
+        };
         let (clock, it) = (self.device_clock(index), &mut self.devices[index]);
         let brief = heard
             .as_ref()
@@ -360,6 +372,7 @@ impl World {
     }
 
     fn event(&mut self, index: usize, event: Event) -> Result<()> {
+        self.crowd_sees(index, &event);
         let (it, node, net) = (&mut self.devices[index], Node::Device(index), &mut self.net);
         let holder = (index, it.memory);
         match event {

@@ -1,16 +1,28 @@
-//! A gateway's door: calls come in by it, and replies go out.
+//! A gateway's door: calls come in by it, and replies go out. Where cores are counted, calls are
+//! served in rounds, as the real driver serves them.
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::Result;
 use tally_api::{Call, CallBody, ReplyBody, Request};
-use tally_gateway_machine::{self as machine, Client, Decoded};
+use tally_gateway_machine::{self as machine, Client, Decoded, limits::WORK_PER_ROUND};
 use tally_protocol::{Intent, VERSION};
 
 use crate::device::Question;
 use crate::network::{Kind, LinkId, Message, Node};
 use crate::world::World;
+
+/// For each unit of the lanes' work. A transaction has eight, and takes 34 µs with its call.
+const UNIT_OF_WORK: Duration = Duration::from_nanos(3560);
+
+#[derive(Default)]
+pub struct Door {
+    /// What was left of the round when the cores were last charged.
+    work_left: usize,
+    awaits_round: bool,
+}
 
 pub struct Caller {
     link: LinkId,
@@ -35,6 +47,38 @@ impl Kind {
 }
 
 impl World {
+    pub fn open_door(&mut self, index: usize) {
+        if self.net.has_capacity(Node::Gateway(index)) {
+            self.doors.insert(index, Door::default());
+            self.begin_round(index);
+        }
+    }
+
+    fn begin_round(&mut self, index: usize) {
+        let door = self.doors.get_mut(&index).expect("it is open");
+        (door.work_left, door.awaits_round) = (WORK_PER_ROUND.div_ceil(self.net.scale), false);
+        self.gateways[index].machine.allow_work(door.work_left);
+    }
+
+    /// Charges the cores for the calls that were begun. The next round waits for that work.
+    pub fn poll_door(&mut self, index: usize) {
+        let Some(door) = self.doors.get_mut(&index) else {
+            return;
+        };
+        let (node, scale) = (Node::Gateway(index), self.net.scale);
+        let left = self.gateways[index].machine.work_left();
+        let spent = (std::mem::replace(&mut door.work_left, left) - left) * scale;
+        if spent > 0 {
+            self.net.work(node, UNIT_OF_WORK * spent as u32, |_| Ok(()));
+        }
+        if left * scale <= WORK_PER_ROUND / 2 && !std::mem::replace(&mut door.awaits_round, true) {
+            self.net.work(node, Duration::ZERO, move |world| {
+                world.begin_round(index);
+                Ok(())
+            });
+        }
+    }
+
     pub fn call_arrived(&mut self, index: usize, link: LinkId, question: Question) -> Result<()> {
         let request = Request::clone(&question.request);
         let call = Decoded::new(&self.setting.genesis().network(), request, VERSION.into())?;

@@ -22,7 +22,7 @@ const LEASE: Duration = HICCUP.saturating_mul(4);
 pub struct Log {
     pub entries: Vec<Bytes>,
     committed: usize,
-    term: u64,
+    pub term: u64,
     pub leader: Option<usize>,
     /// The leader has lost its majority, and nobody has replaced it. It may yet go on in its term.
     has_lapsed: bool,

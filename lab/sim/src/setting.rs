@@ -49,10 +49,23 @@ pub struct Setting {
 impl Setting {
     /// A `crowd` of further accounts is funded too, and so are `owners` that use no wallet.
     pub fn draw(rng: &mut impl Rng, crowd: usize, owners: &[SigningKey]) -> Result<Self> {
-        let seeds: Vec<_> = (0..ACCOUNTS + crowd)
-            .map(|_| Seed::from_bytes(rng.random()))
-            .collect();
+        let seeds = draw_seeds(rng, crowd);
         let (replicas, era_size) = (pick(rng, &[3, 3, 5]), pick(rng, &[5, 30, 1 << 24]));
+        Ok(Self {
+            provers: pick(rng, &[2, 3, 4]),
+            queue_bytes: pick(rng, &[24 << 10, 2 << 30]),
+            resident_eras: pick(rng, &[0, 1, 2]),
+            page_size: pick(rng, &[1, 3, 1024]),
+            ..Self::new(seeds, owners, replicas, era_size)?
+        })
+    }
+
+    /// With no limit made small to reach a rare case.
+    pub fn plain(rng: &mut impl Rng, crowd: usize, replicas: usize) -> Result<Self> {
+        Self::new(draw_seeds(rng, crowd), &[], replicas.try_into()?, 1 << 24)
+    }
+
+    fn new(seeds: Vec<Seed>, owners: &[SigningKey], replicas: u8, era_size: u64) -> Result<Self> {
         let adjust = |parameters: &mut Parameters| {
             (parameters.issuer, parameters.era_size) = (seeds[ISSUER].first_owner(), era_size);
         };
@@ -81,10 +94,10 @@ impl Setting {
             dispatchers: DISPATCHERS,
             zones: 1,
             journal_jobs: None,
-            provers: pick(rng, &[2, 3, 4]),
-            queue_bytes: pick(rng, &[24 << 10, 2 << 30]),
-            resident_eras: pick(rng, &[0, 1, 2]),
-            page_size: pick(rng, &[1, 3, 1024]),
+            provers: 2,
+            queue_bytes: 2 << 30,
+            resident_eras: 2,
+            page_size: 1024,
         })
     }
 
@@ -109,6 +122,10 @@ impl Setting {
         let credential = self.network.certify(grant, &key);
         Prover::new(self.genesis(), key, credential)
     }
+}
+
+fn draw_seeds(rng: &mut impl Rng, crowd: usize) -> Vec<Seed> {
+    Vec::from_iter((0..ACCOUNTS + crowd).map(|_| Seed::from_bytes(rng.random())))
 }
 
 pub fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {

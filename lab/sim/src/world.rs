@@ -10,8 +10,10 @@ use tally_timing::{HICCUP, STALL};
 use tally_wallet_machine::Proving;
 
 use crate::business::Business;
+use crate::crowd::Crowd;
 use crate::device::Device;
 use crate::disk::Disk;
+use crate::door::Door;
 use crate::gateway::Gateway;
 use crate::log::{Log, Member};
 use crate::network::{Act, FaultRates, Network, Node};
@@ -67,12 +69,15 @@ pub struct World {
     pub mirrors: Vec<Mirror>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
+    /// Of the gateways that can be overloaded.
+    pub doors: BTreeMap<usize, Door>,
     pub dispatchers: Vec<Dispatcher>,
     pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
     pub rosters: Rosters,
     pub rogue: Rogue,
     pub business: Option<Business>,
+    pub crowd: Option<Crowd>,
     pub repairs: Vec<(Time, Box<dyn Act>)>,
 }
 
@@ -147,6 +152,8 @@ impl World {
             rogue: Rogue::new(&setting),
             rosters: Rosters::default(),
             business: None,
+            crowd: None,
+            doors: BTreeMap::new(),
             log: Log::default(),
             repairs: Vec::new(),
             mirrors: Vec::new(),
@@ -376,7 +383,10 @@ impl World {
     pub fn start(&mut self, node: Node) -> Result<()> {
         match node {
             Node::Device(index) => self.start_device(index)?,
-            Node::Gateway(index) => self.start_gateway(index),
+            Node::Gateway(index) => {
+                self.start_gateway(index);
+                self.open_door(index);
+            }
             Node::Dispatcher(index) => self.start_dispatcher(index),
             Node::Prover(index) => self.start_prover(index),
             Node::Replica(index) => self.start_replica(index),
@@ -389,7 +399,10 @@ impl World {
     pub fn poll(&mut self, node: Node) -> Result<()> {
         match node {
             Node::Device(index) => self.poll_device(index)?,
-            Node::Gateway(index) => self.poll_gateway(index)?,
+            Node::Gateway(index) => {
+                self.poll_gateway(index)?;
+                self.poll_door(index);
+            }
             Node::Dispatcher(index) => self.poll_dispatcher(index),
             Node::Prover(index) => self.poll_prover(index),
             Node::Replica(index) => self.poll_replica(index)?,

@@ -74,16 +74,18 @@ fn line(stage: Stage, from: Node, to: Node, purpose: Kind) -> Line {
 }
 
 impl Network {
+    /// Work that already waits keeps its length.
     pub fn set_capacity(&mut self, node: Node, capacity: Capacity) {
         let buffers = [capacity.link_buffer, capacity.link_buffer, Duration::ZERO];
-        let hardware = Hardware {
+        let it = self.hardware.entry(node).or_insert_with(|| Hardware {
             capacity,
             stations: buffers.map(|buffer| Station::new(SLICE, buffer)),
             sent_bytes: BTreeMap::new(),
             datagrams: 0,
             dropped: 0,
-        };
-        self.hardware.insert(node, hardware);
+        });
+        it.capacity = capacity;
+        (it.stations.iter_mut().zip(buffers)).for_each(|(it, buffer)| it.buffer = buffer);
     }
 
     pub fn has_capacity(&self, node: Node) -> bool {

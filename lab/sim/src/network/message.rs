@@ -18,7 +18,6 @@ pub enum Kind {
 
     /// Between a phone and a gateway. Only this kind is dropped when a buffer is full.
     Datagram,
-    Handshake,
     Call,
     Reply,
 
@@ -98,13 +97,12 @@ impl Kind {
                 (PACKET_US, 0.0, Growth::None)
             }
             Datagram => (27.0, 0.0, Growth::InNumber),
-            // Each of its two flights.
-            Handshake => (41.5, 0.0, Growth::InNumber),
             // That of a refusal. The door adds the rest, once the call is served.
             Call => (5.5, 0.0, Growth::InNumber),
             Read => (PACKET_US, 0.0, Growth::InNumber),
-            // The price of a served call covers these.
-            Reply | Answer => (0.0, 0.0, Growth::InNumber),
+            // What is left of a served read's 18 µs, after its call and its turn.
+            Answer => (9.0, 0.0, Growth::InNumber),
+            Reply => (0.0, 0.0, Growth::InNumber),
             Proofs | Bulletin => (PACKET_US, 0.0, Growth::InSize(100)),
             Feed | Accounts => (PACKET_US, 7.0, Growth::InSize(530)),
             Block => (PACKET_US, LEDGER_US_A_KB, Growth::InSize(530)),

@@ -125,6 +125,8 @@ pub struct Network {
     agenda: BTreeMap<(Time, u64), Delivery>,
     /// What waits for a pause or a cut to end.
     held: BTreeMap<(Time, u64), Delivery>,
+    /// Each link and end that something is held for.
+    held_up: BTreeSet<(LinkId, Node)>,
     serial: u64,
     trace: DefaultHasher,
     print_trace: bool,
@@ -146,6 +148,7 @@ impl Network {
             links: BTreeMap::new(),
             agenda: BTreeMap::new(),
             held: BTreeMap::new(),
+            held_up: BTreeSet::new(),
             serial: 0,
             trace: DefaultHasher::new(),
             print_trace,
@@ -294,6 +297,7 @@ impl Network {
     /// Breaks the links that have been silent for too long, and some others. What was held is tried again.
     pub fn tick(&mut self) {
         self.agenda.append(&mut self.held);
+        self.held_up.clear();
         for (id, mut link) in std::mem::take(&mut self.links) {
             let [a, b] = &link.ends;
             let is_alive = |end: &End| end.life == self.machines[&end.node].life;
@@ -328,9 +332,10 @@ impl Network {
             if machine.is_down || machine.life != delivery.life || is_closed {
                 continue;
             }
-            let is_behind = |held: &Delivery| link.is_some() && (held.link, held.to) == (link, to);
+            let is_behind = link.is_some_and(|link| self.held_up.contains(&(link, to)));
             let is_cut = link.is_some() && self.cuts.contains(&(from, to));
-            if machine.is_paused || is_cut || self.held.values().any(is_behind) {
+            if machine.is_paused || is_cut || is_behind {
+                self.held_up.extend(link.map(|link| (link, to)));
                 self.held.insert(key, delivery);
                 continue;
             }

@@ -25,7 +25,7 @@ struct Line<T> {
 pub struct Station<L, T> {
     slice: Duration,
     /// So much work is let into one queue ahead of its time, where nothing can overtake it.
-    buffer: Duration,
+    pub buffer: Duration,
     free_at: Time,
     lines: BTreeMap<L, Line<T>>,
     /// The lines that have jobs, by what they have had.

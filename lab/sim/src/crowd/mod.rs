@@ -1,0 +1,222 @@
+//! A crowd of phones that tap on a schedule, on machines that can be overloaded.
+//!
+//! Each phone pays once, through the pool. The oracle checks the promises as in every other run.
+
+mod report;
+mod scenes;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::prelude::*;
+use tally_protocol::Hash;
+use tally_timing::PROOF;
+use tally_wallet_machine::{Action, Event, Payment, Proving};
+
+pub use self::report::Report;
+use self::report::{Sample, Tap};
+pub use self::scenes::{Fleet, Mix, Narrow, Scene};
+use crate::network::{Capacity, Network, Node};
+use crate::setting::{Setting, Time, millis};
+use crate::users::ACCOUNT_OF_DEVICE;
+use crate::world::World;
+
+/// The servers start on machines of full size, and have found each other by then.
+const FIRST_TAP: Time = Duration::from_secs(5);
+/// The last taps have this long for their receipts.
+const TAIL: Duration = Duration::from_secs(2);
+const SLOTS_OF_PROVER: f64 = 4.0;
+
+/// What the crowd has seen. Its times count from the first tap.
+pub struct Crowd {
+    mix: Mix,
+    /// Devices. The first phone's tap is the first of `taps`.
+    shops: Range<usize>,
+    phones: Range<usize>,
+    taps: Vec<Tap>,
+    /// The notes that somebody means to claim, and since when.
+    unclaimed: BTreeMap<Hash, Time>,
+    counts: Sample,
+}
+
+impl Scene {
+    /// When each tap comes. They are evenly spaced, since each stands for many.
+    fn schedule(&self) -> Vec<Time> {
+        let (mut times, mut start) = (Vec::new(), Time::ZERO);
+        for (lasts, multiple) in self
+            .lasts
+            .into_iter()
+            .zip([self.calm, self.peak, self.calm])
+        {
+            let count = (multiple * self.limit / self.scale as f64 * lasts.as_secs_f64()) as u32;
+            times.extend((0..count).map(|it| start + lasts * it / count));
+            start += lasts;
+        }
+        times
+    }
+
+    fn build(&self, crowd: usize) -> Result<World> {
+        let (mut net, fleet) = (Network::new(self.seed, false), &self.fleet);
+        net.scale = self.scale;
+        (fleet.machines()).for_each(|(node, _)| net.set_capacity(node, Capacity::SERVER));
+        let slots = fleet.proofs_a_second * PROOF.as_secs_f64() / self.scale as f64;
+        let setting = Setting {
+            zones: fleet.zones,
+            gateways: fleet.gateways.0,
+            dispatchers: fleet.dispatchers.0,
+            provers: (slots / SLOTS_OF_PROVER).round() as usize,
+            ..Setting::plain(&mut net.rng, crowd, fleet.replicas.0)?
+        };
+        let mut world = World::new(net, setting)?;
+        for index in 0..world.devices.len() {
+            world.devices[index].wallet.set_proving(Proving::Pool);
+            world.devices[index].wallet.set_watching(false);
+        }
+        world.add_mirrors(fleet.mirrors.0)?;
+        // One that finds no block at its start stays away from the mirrors for long.
+        let gateways = (0..fleet.gateways.0).map(Node::Gateway);
+        gateways.clone().for_each(|it| world.net.crash(it));
+        world.run_until(FIRST_TAP / 3)?;
+        gateways.into_iter().try_for_each(|it| world.restart(it))?;
+        Ok(world)
+    }
+
+    /// The error is a broken promise. How the load fared is in the report.
+    pub fn play(&self) -> Result<Report> {
+        let schedule = self.schedule();
+        let mut world = self.build(self.mix.shops + schedule.len())?;
+        let shops = ACCOUNT_OF_DEVICE.len()..ACCOUNT_OF_DEVICE.len() + self.mix.shops;
+        world.crowd = Some(Crowd {
+            mix: self.mix.clone(),
+            phones: shops.end..world.devices.len(),
+            shops: shops.clone(),
+            taps: Vec::new(),
+            unclaimed: BTreeMap::new(),
+            counts: Sample::default(),
+        });
+        let played = world.play(self, &schedule, shops);
+        let samples = played.with_context(|| format!("at {:.3?}", world.net.now))?;
+        let crowd = world.crowd.take().expect("it was set above");
+        Ok(Report {
+            scene: self.clone(),
+            taps: crowd.taps,
+            unclaimed_since: crowd.unclaimed.into_values().collect(),
+            samples,
+        })
+    }
+}
+
+impl World {
+    /// Returns a sample for each second, from the first tap.
+    fn play(
+        &mut self,
+        scene: &Scene,
+        schedule: &[Time],
+        shops: Range<usize>,
+    ) -> Result<Vec<Sample>> {
+        for index in shops.clone() {
+            self.devices[index].wallet.set_watching(true);
+            self.poll(Node::Device(index))?;
+        }
+        self.run_until(FIRST_TAP)?;
+        (scene.fleet.machines()).for_each(|(node, it)| self.net.set_capacity(node, it));
+        for (index, at) in (shops.end..).zip(schedule) {
+            (self.net).after(Node::Device(index), *at, move |world| world.tap(index));
+        }
+        let mut samples = Vec::new();
+        for second in 0..=(scene.lasts.iter().sum::<Duration>() + TAIL).as_secs() {
+            self.run_until(FIRST_TAP + Duration::from_secs(second))?;
+            if second == scene.lasts[0].as_secs() && !scene.mirrors_pause.is_zero() {
+                (0..self.mirrors.len())
+                    .for_each(|it| self.pause(Node::Mirror(it), scene.mirrors_pause));
+            }
+            samples.push(self.sample());
+        }
+        Ok(samples)
+    }
+
+    fn tap(&mut self, index: usize) -> Result<()> {
+        let (crowd, rng) = (self.crowd.as_mut().expect("it taps"), &mut self.net.rng);
+        let Mix {
+            deadline,
+            reads_a_tap,
+            shops_share,
+            ..
+        } = crowd.mix;
+        let payees = match rng.random_bool(shops_share) {
+            true => &crowd.shops,
+            false => &crowd.phones,
+        };
+        let (payee, phones) = (rng.random_range(payees.clone()), crowd.phones.clone());
+        crowd.taps.push(Tap {
+            at: self.net.now - FIRST_TAP,
+            payee,
+            paid_at: None,
+        });
+        for _ in 0..(reads_a_tap + rng.random::<f64>()) as usize {
+            let reader = self.net.rng.random_range(phones.clone());
+            let delay = millis(&mut self.net.rng, 0..200);
+            self.net.after(Node::Device(reader), delay, move |world| {
+                world.read_own_account(reader)
+            });
+        }
+        self.open_app(index);
+        let pay = Action::Pay(Payment::new(self.devices[payee].wallet.address(), 1));
+        self.order(&[index], pay, deadline, false)
+    }
+
+    /// It knows the chain clock from its last use.
+    fn open_app(&mut self, index: usize) {
+        let (now, clock_ms) = (self.device_clock(index), self.oracle.promised.clock_ms);
+        let wallet = &mut self.devices[index].wallet;
+        if wallet.tip().is_none() && !wallet.is_busy() {
+            wallet.remember_clock(now, clock_ms);
+        }
+    }
+
+    pub fn crowd_sees(&mut self, index: usize, event: &Event) {
+        let Some(crowd) = &mut self.crowd else {
+            return;
+        };
+        let now = self.net.now.saturating_sub(FIRST_TAP);
+        match event {
+            Event::Committed {
+                note: Some(note), ..
+            } => {
+                let (tap, note) = (&mut crowd.taps[index - crowd.phones.start], *note);
+                let payee = tap.payee;
+                tap.paid_at = Some(now);
+                if crowd.phones.contains(&payee) && self.net.chance(crowd.mix.claimed_share) {
+                    let delay = millis(&mut self.net.rng, 0..3000);
+                    crowd.unclaimed.insert(note, now + delay);
+                    self.net.after(Node::Device(payee), delay, move |world| {
+                        world.claim_if_unclaimed(payee, note);
+                        Ok(())
+                    });
+                }
+            }
+            Event::NoteConsumed { note, .. } => {
+                crowd.counts.claims +=
+                    u64::from(crowd.unclaimed.remove(&note.commitment).is_some());
+            }
+            Event::Failed { .. } => crowd.counts.failures += 1,
+            _ => {}
+        }
+    }
+
+    fn claim_if_unclaimed(&mut self, payee: usize, note: Hash) {
+        if (self.crowd.as_ref()).is_some_and(|it| it.unclaimed.contains_key(&note)) {
+            self.open_app(payee);
+            self.devices[payee].wallet.claim_note(note);
+        }
+    }
+
+    pub fn read_ended(&mut self, is_answered: bool) {
+        if let Some(crowd) = &mut self.crowd {
+            crowd.counts.reads += 1;
+            crowd.counts.failed_reads += u64::from(!is_answered);
+        }
+    }
+}

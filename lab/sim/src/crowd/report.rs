@@ -1,0 +1,263 @@
+//! How a scene's load fared, and whether that is good enough.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::Scene;
+use crate::network::{Kind, Node, Stage};
+use crate::setting::Time;
+use crate::world::World;
+
+const SPAN: usize = 10;
+const CALM_P99: Duration = Duration::from_secs(1);
+/// A claim that fell due this long before the end must have committed.
+const CLAIMED_WITHIN: Duration = Duration::from_secs(5);
+
+pub(super) struct Tap {
+    pub at: Time,
+    pub payee: usize,
+    pub paid_at: Option<Time>,
+}
+
+/// Totals since the run began.
+#[derive(Clone, Default)]
+pub(super) struct Sample {
+    pub claims: u64,
+    /// Payments that their wallets have called failed, each after its void.
+    pub failures: u64,
+    pub reads: u64,
+    pub failed_reads: u64,
+    proofs: u64,
+    blocks: u64,
+    terms: u64,
+    datagrams: u64,
+    dropped: u64,
+    busy: BTreeMap<(Node, Stage), Duration>,
+    replicas_sent: BTreeMap<Kind, usize>,
+}
+
+pub struct Report {
+    pub(super) scene: Scene,
+    pub(super) taps: Vec<Tap>,
+    pub(super) unclaimed_since: Vec<Time>,
+    /// At the start of each second.
+    pub(super) samples: Vec<Sample>,
+}
+
+impl World {
+    pub(super) fn sample(&self) -> Sample {
+        let mut sample = self.crowd.as_ref().expect("it plays").counts.clone();
+        sample.proofs = *self.net.counts.get("proofs in the pool").unwrap_or(&0);
+        (sample.blocks, sample.terms) = (self.oracle.report().height, self.log.term);
+        for (node, it) in &self.net.hardware {
+            sample.datagrams += it.datagrams as u64;
+            sample.dropped += it.dropped as u64;
+            let stages = [Stage::WayOut, Stage::WayIn, Stage::Cores];
+            (sample.busy).extend(stages.map(|stage| ((*node, stage), it.busy(stage))));
+            if matches!(node, Node::Replica(_)) {
+                for (kind, bytes) in &it.sent_bytes {
+                    *sample.replicas_sent.entry(*kind).or_default() += bytes;
+                }
+            }
+        }
+        sample
+    }
+}
+
+impl Report {
+    /// Whether the scene's demands are met. The first that is not is named first.
+    pub fn check(&self) -> Result<()> {
+        let (scene, [began, fell, _]) = (&self.scene, self.turning_points());
+        let first = self.wait(0..began - 1, 0.99);
+        ensure!(
+            first < CALM_P99,
+            "it was never calm: the first p99 is {}",
+            shown(first)
+        );
+        let due = scene.limit * scene.peak.min(1.0);
+        for span in spans(began..fell) {
+            let share = self.paid(span.clone()) / due;
+            ensure!(
+                share >= scene.share,
+                "payments got too little: {:.0}% in seconds {span:?}",
+                100.0 * share
+            );
+        }
+        let during = self.wait(began..fell, 0.99);
+        ensure!(
+            scene.peak > 1.0 || during < CALM_P99,
+            "a load that fits had a p99 of {}",
+            shown(during)
+        );
+        let calm_after = self.calm_after();
+        ensure!(
+            calm_after.is_some_and(|it| it <= scene.calm_within),
+            "calm did not return in time: {calm_after:?}"
+        );
+        let failed = self.failed_reads();
+        ensure!(
+            failed <= self.scene.failed_reads,
+            "reads failed: {:.1}%",
+            100.0 * failed
+        );
+        let left = self.claims_left();
+        ensure!(left == 0, "claims were left: {left}");
+        let moves = self.change(0..self.samples.len() - 1, |it| it.terms);
+        ensure!(moves == 0, "the load moved the lead: {moves} times");
+        Ok(())
+    }
+
+    /// From the end of the trouble until the first of the calm seconds that last to the end. Five are too few.
+    pub fn calm_after(&self) -> Option<Duration> {
+        let [_, fell, end] = self.turning_points();
+        let last_slow = (fell..end).rfind(|it| self.wait(*it..it + 1, 0.99) >= CALM_P99);
+        let from = last_slow.map_or(fell, |it| it + 1);
+        (from + 5 <= end).then(|| Duration::from_secs((from - fell) as u64))
+    }
+
+    /// The share of the extra reads that were refused or lost.
+    fn failed_reads(&self) -> f64 {
+        let last = self.samples.last().expect("a scene lasts");
+        last.failed_reads as f64 / last.reads.max(1) as f64
+    }
+
+    fn claims_left(&self) -> usize {
+        let due_by = self.scene.lasts.iter().sum::<Duration>() - CLAIMED_WITHIN;
+        let left = self.unclaimed_since.iter().filter(|it| **it < due_by);
+        left.count() * self.scene.scale
+    }
+
+    /// The seconds at which the trouble begins, at which it ends, and of the last tap.
+    fn turning_points(&self) -> [usize; 3] {
+        [1, 2, 3].map(|count| self.scene.lasts[..count].iter().sum::<Duration>().as_secs() as usize)
+    }
+
+    fn rate(&self, count: usize, span: &Range<usize>) -> f64 {
+        (count * self.scene.scale) as f64 / span.len() as f64
+    }
+
+    /// Receipts a second.
+    fn paid(&self, span: Range<usize>) -> f64 {
+        let times = self.taps.iter().filter_map(|it| it.paid_at);
+        self.rate(times.filter(|it| is_in(*it, &span)).count(), &span)
+    }
+
+    /// Of the taps made in that span. One that was never paid has waited for ever.
+    fn wait(&self, span: Range<usize>, quantile: f64) -> Duration {
+        let taps = self.taps.iter().filter(|it| is_in(it.at, &span));
+        let mut waits =
+            Vec::from_iter(taps.map(|it| it.paid_at.map_or(Time::MAX, |at| at - it.at)));
+        waits.sort_unstable();
+        let place = (waits.len() as f64 * quantile).ceil() as usize;
+        waits
+            .get(place.saturating_sub(1))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    fn change(&self, span: Range<usize>, of: impl Fn(&Sample) -> u64) -> usize {
+        (of(&self.samples[span.end]) - of(&self.samples[span.start])) as usize
+    }
+
+    /// In per cent, of the machine and the stage that were busiest.
+    fn busiest(&self, span: &Range<usize>, role: fn(usize) -> Node, stages: &[Stage]) -> f64 {
+        let (before, after) = (&self.samples[span.start].busy, &self.samples[span.end].busy);
+        let nodes = (0..)
+            .map(role)
+            .take_while(|it| after.contains_key(&(*it, Stage::Cores)));
+        let all = nodes.flat_map(|node| stages.iter().map(move |stage| (node, *stage)));
+        let most = all.map(|it| after[&it] - before[&it]).max();
+        100.0 * most.unwrap_or_default().as_secs_f64() / span.len() as f64
+    }
+
+    fn write_span(&self, f: &mut fmt::Formatter, span: Range<usize>) -> fmt::Result {
+        let taps = self.taps.iter().filter(|it| is_in(it.at, &span)).count();
+        let rate = |of: fn(&Sample) -> u64| self.rate(self.change(span.clone(), of), &span);
+        write!(
+            f,
+            "{:>8} {:>6.0}",
+            format!("{span:?}"),
+            self.rate(taps, &span)
+        )?;
+        write!(f, " {:>6.0}", self.paid(span.clone()))?;
+        for quantile in [0.5, 0.99] {
+            write!(f, " {:>6}", shown(self.wait(span.clone(), quantile)))?;
+        }
+        let counts: [fn(&Sample) -> u64; 6] = [
+            |it| it.claims,
+            |it| it.failures,
+            |it| it.proofs,
+            |it| it.failed_reads,
+            |it| it.datagrams,
+            |it| it.dropped,
+        ];
+        (counts.into_iter()).try_for_each(|of| write!(f, " {:>7.0}", rate(of)))?;
+        let blocks = self.change(span.clone(), |it| it.blocks) as f64 / span.len() as f64;
+        write!(
+            f,
+            " {blocks:>6.1} {:>5}",
+            self.change(span.clone(), |it| it.terms)
+        )?;
+        for role in [Node::Gateway, Node::Dispatcher, Node::Replica] {
+            let cores = self.busiest(&span, role, &[Stage::Cores]);
+            let link = self.busiest(&span, role, &[Stage::WayIn, Stage::WayOut]);
+            write!(f, " {:>8}", format!("{cores:.0}/{link:.0}"))?;
+        }
+        let [before, after] = [span.start, span.end].map(|it| &self.samples[it].replicas_sent);
+        let sent = |(kind, bytes): (&Kind, &usize)| (bytes - before.get(kind).unwrap_or(&0), *kind);
+        let mut sent = Vec::from_iter(after.iter().map(sent));
+        sent.sort_unstable();
+        for (bytes, kind) in sent.into_iter().rev().take(3) {
+            write!(
+                f,
+                "  {kind:?} {:.2}",
+                bytes as f64 / 1e6 / span.len() as f64
+            )?;
+        }
+        writeln!(f)
+    }
+}
+
+/// A row for each 10 s, or for each second with `{:#}`. Counts are a second, at the real network's size.
+impl Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(
+            f,
+            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs no read  UDP in dropped blocks \
+             terms  gateway dispatch  replica  (% of cores/link); replicas' MB/s"
+        )?;
+        let [began, fell, end] = self.turning_points();
+        let rows = match f.alternate() {
+            true => Vec::from_iter((0..end).map(|it| it..it + 1)),
+            false => Vec::from_iter(
+                [0..began, began..fell, fell..end]
+                    .into_iter()
+                    .flat_map(spans),
+            ),
+        };
+        (rows.into_iter()).try_for_each(|span| self.write_span(f, span))?;
+        let calm = self
+            .calm_after()
+            .map_or("never".into(), |it| format!("after {it:?}"));
+        write!(f, "calm {calm}; {} claims left", self.claims_left())
+    }
+}
+
+fn spans(all: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    (all.clone().step_by(SPAN)).map(move |it| it..all.end.min(it + SPAN))
+}
+
+fn is_in(time: Time, span: &Range<usize>) -> bool {
+    span.contains(&(time.as_secs() as usize))
+}
+
+fn shown(wait: Duration) -> String {
+    match wait {
+        Time::MAX => "never".into(),
+        _ => format!("{:.2}", wait.as_secs_f64()),
+    }
+}

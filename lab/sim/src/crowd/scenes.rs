@@ -1,0 +1,217 @@
+//! The table of scenes. Rates, cores and links are those of the real network that a scene stands for.
+
+use std::time::Duration;
+
+use crate::network::{Capacity, Node};
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Calm, then a trouble, then calm again.
+#[derive(Clone, Debug)]
+pub struct Scene {
+    pub seed: u64,
+    /// Each simulated tap stands for so many. It weighs that much on every link and core, and the pool
+    /// has that many times fewer slots. Pings, headers and timers are as many and as dear as they really are.
+    pub scale: usize,
+    pub fleet: Fleet,
+    pub mix: Mix,
+    /// The most payments a second that this fleet pays with a p99 under a second.
+    pub limit: f64,
+    /// Taps a second, as multiples of the limit: outside the trouble, and during it.
+    pub calm: f64,
+    pub peak: f64,
+    /// The mirrors do not run for the first so much of the trouble.
+    pub mirrors_pause: Duration,
+    /// How long the first calm, the trouble and the second calm last.
+    pub lasts: [Duration; 3],
+    /// In each 10 s of the trouble, payers must get this share of the limit, or of their taps if those are fewer.
+    pub share: f64,
+    /// From so long after the trouble, each second's taps must have a p99 under a second.
+    pub calm_within: Duration,
+    /// The share of the phones' reads that may fail.
+    pub failed_reads: f64,
+}
+
+/// How many machines each role has, and what one of them can carry.
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    pub zones: usize,
+    pub gateways: (usize, Capacity),
+    pub dispatchers: (usize, Capacity),
+    pub replicas: (usize, Capacity),
+    pub mirrors: (usize, Capacity),
+    pub proofs_a_second: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Mix {
+    pub deadline: Duration,
+    /// Of phones. Such a one has no session, and runs the real client.
+    pub cold_share: f64,
+    pub reads_a_tap: f64,
+    /// Payees that always listen and claim, and their share of the payments.
+    pub shops: usize,
+    pub shops_share: f64,
+    /// Of the payments to phones. These are claimed within 3 s.
+    pub claimed_share: f64,
+}
+
+/// What is too small for the peak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Narrow {
+    Pool,
+    Dispatchers,
+    ReplicaCores,
+    ReplicaLinks,
+    GatewayCores,
+    GatewayPackets,
+}
+
+impl Fleet {
+    pub(super) fn machines(&self) -> impl Iterator<Item = (Node, Capacity)> {
+        let roles = [Node::Gateway, Node::Dispatcher, Node::Replica, Node::Mirror];
+        let sizes = [self.gateways, self.dispatchers, self.replicas, self.mirrors];
+        let all = roles.into_iter().zip(sizes);
+        all.flat_map(|(role, (count, capacity))| (0..count).map(move |it| (role(it), capacity)))
+    }
+}
+
+impl Scene {
+    /// One stage is offered `peak` times its limit for 20 s.
+    pub fn past_the_limit(narrow: Narrow, peak: f64, cold_share: f64, deadline: Duration) -> Self {
+        let wide = Capacity::SERVER;
+        let mut fleet = Fleet {
+            zones: 1,
+            gateways: (2, wide),
+            dispatchers: (2, wide),
+            replicas: (3, wide),
+            mirrors: (0, wide),
+            proofs_a_second: 10_000.0,
+        };
+        let by_cold_share = |tenth, four_fifths| match cold_share < 0.5 {
+            true => tenth,
+            false => four_fifths,
+        };
+        let limit = match narrow {
+            Narrow::Pool => {
+                fleet.proofs_a_second = 1000.0;
+                600.0
+            }
+            Narrow::Dispatchers => {
+                fleet.dispatchers.1.cores = 0.025;
+                1000.0
+            }
+            Narrow::ReplicaCores => {
+                fleet.replicas.1.cores = 0.05;
+                1000.0
+            }
+            Narrow::ReplicaLinks => {
+                fleet.replicas.1.bytes_a_second = 3e6;
+                1000.0
+            }
+            Narrow::GatewayCores => {
+                fleet.gateways.1.cores = 0.1;
+                by_cold_share(1000.0, 450.0)
+            }
+            Narrow::GatewayPackets => {
+                fleet.gateways.1.packets_a_second = 5000.0;
+                by_cold_share(1000.0, 450.0)
+            }
+        };
+        let is_gateway = matches!(narrow, Narrow::GatewayCores | Narrow::GatewayPackets);
+        let calm_within = seconds(5) + deadline * u32::from(!is_gateway);
+        Self {
+            seed: 0,
+            scale: 10,
+            fleet,
+            mix: Mix {
+                deadline,
+                cold_share,
+                reads_a_tap: 3.0,
+                shops: 2,
+                shops_share: 0.2,
+                claimed_share: 0.8,
+            },
+            limit,
+            calm: 0.5,
+            peak,
+            mirrors_pause: Duration::ZERO,
+            lasts: [seconds(10), seconds(20), calm_within + seconds(15)],
+            share: if is_gateway && peak > 4.0 { 0.5 } else { 0.9 },
+            calm_within,
+            // Reads go nowhere near the pool.
+            failed_reads: f64::from(!matches!(narrow, Narrow::Pool | Narrow::Dispatchers)),
+        }
+    }
+
+    /// `workloads/rush.toml`: for 30 s a pool that cannot grow is offered five times what it can prove.
+    pub fn rush() -> Self {
+        let it = Self::past_the_limit(Narrow::Pool, 5.0, 0.3, seconds(8));
+        Self {
+            scale: 25,
+            mix: Mix {
+                reads_a_tap: 1.0,
+                shops: 1,
+                shops_share: 0.5,
+                ..it.mix
+            },
+            // Claims can wait, so all of the pool is the payers' due.
+            limit: it.fleet.proofs_a_second,
+            lasts: [seconds(10), seconds(30), seconds(64)],
+            ..it
+        }
+    }
+
+    /// The mirrors of 54 gateways pause for 3 s, under a steady load that the replicas' links could not
+    /// carry alone. It is not scaled, since a gateway's least window of reads would not shrink with it.
+    pub fn flight() -> Self {
+        let wide = Capacity::SERVER;
+        let narrow = Capacity {
+            bytes_a_second: 1.2e6,
+            ..wide
+        };
+        Self {
+            seed: 0,
+            scale: 1,
+            fleet: Fleet {
+                zones: 1,
+                gateways: (54, wide),
+                dispatchers: (2, wide),
+                replicas: (3, narrow),
+                mirrors: (2, wide),
+                proofs_a_second: 500.0,
+            },
+            mix: Mix {
+                deadline: seconds(20),
+                cold_share: 0.0,
+                reads_a_tap: 11.0,
+                shops: 54,
+                shops_share: 0.2,
+                claimed_share: 0.8,
+            },
+            limit: 100.0,
+            calm: 1.0,
+            peak: 1.0,
+            mirrors_pause: seconds(3),
+            lasts: [seconds(4), seconds(10), seconds(8)],
+            share: 0.9,
+            calm_within: Duration::ZERO,
+            failed_reads: 1.0,
+        }
+    }
+
+    /// The same with no trouble, and a peak that fits.
+    #[must_use]
+    pub fn control(self, peak: f64) -> Self {
+        Self {
+            peak,
+            mirrors_pause: Duration::ZERO,
+            lasts: [seconds(2), seconds(10), seconds(5)],
+            calm_within: Duration::ZERO,
+            failed_reads: 0.0,
+            ..self
+        }
+    }
+}
