@@ -10,8 +10,10 @@ use tally_timing::{HICCUP, STALL};
 use tally_wallet_machine::Proving;
 
 use crate::business::Business;
+use crate::crowd::Crowd;
 use crate::device::Device;
 use crate::disk::Disk;
+use crate::door::Door;
 use crate::gateway::Gateway;
 use crate::log::{Log, Member};
 use crate::network::{Act, FaultRates, Network, Node};
@@ -20,7 +22,7 @@ use crate::pool::{self, Prover};
 use crate::replica::{Mirror, Replica};
 use crate::rogue::Rogue;
 use crate::roster::Rosters;
-use crate::setting::{ACCOUNTS, DISPATCHERS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
+use crate::setting::{ACCOUNTS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::ACCOUNT_OF_DEVICE;
 
 pub const TICK: Duration = HICCUP;
@@ -67,12 +69,15 @@ pub struct World {
     pub mirrors: Vec<Mirror>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
+    /// Of the gateways that can be overloaded.
+    pub doors: BTreeMap<usize, Door>,
     pub dispatchers: Vec<Dispatcher>,
     pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
     pub rosters: Rosters,
     pub rogue: Rogue,
     pub business: Option<Business>,
+    pub crowd: Option<Crowd>,
     pub repairs: Vec<(Time, Box<dyn Act>)>,
 }
 
@@ -124,7 +129,7 @@ impl World {
         let nodes = (0..setting.replicas())
             .map(Node::Replica)
             .chain((0..setting.gateways).map(Node::Gateway))
-            .chain((0..DISPATCHERS).map(Node::Dispatcher))
+            .chain((0..setting.dispatchers).map(Node::Dispatcher))
             .chain((0..setting.provers).map(Node::Prover))
             .chain((0..accounts.len()).map(Node::Device));
         nodes.for_each(|node| _ = net.machine(node));
@@ -133,7 +138,7 @@ impl World {
             gateways: (0..setting.gateways)
                 .map(|index| Gateway::new(index, epoch, &mut net, &setting))
                 .collect(),
-            dispatchers: (0..DISPATCHERS)
+            dispatchers: (0..setting.dispatchers)
                 .map(|it| pool::dispatcher(it, &setting))
                 .collect(),
             provers: (0..setting.provers)
@@ -147,6 +152,8 @@ impl World {
             rogue: Rogue::new(&setting),
             rosters: Rosters::default(),
             business: None,
+            crowd: None,
+            doors: BTreeMap::new(),
             log: Log::default(),
             repairs: Vec::new(),
             mirrors: Vec::new(),
@@ -168,14 +175,14 @@ impl World {
         }
     }
 
-    fn add_mirrors(&mut self, count: usize) -> Result<()> {
+    pub fn add_mirrors(&mut self, count: usize) -> Result<()> {
         for index in 0..count {
             self.net.machine(Node::Mirror(index));
             self.mirrors
                 .push(Mirror::new(self.net.now, index, &self.setting)?);
             self.start(Node::Mirror(index))?;
         }
-        (0..GATEWAYS).for_each(|index| self.introduce_mirrors(index));
+        (0..self.gateways.len()).for_each(|index| self.introduce_mirrors(index));
         Ok(())
     }
 
@@ -376,7 +383,10 @@ impl World {
     pub fn start(&mut self, node: Node) -> Result<()> {
         match node {
             Node::Device(index) => self.start_device(index)?,
-            Node::Gateway(index) => self.start_gateway(index),
+            Node::Gateway(index) => {
+                self.start_gateway(index);
+                self.open_door(index);
+            }
             Node::Dispatcher(index) => self.start_dispatcher(index),
             Node::Prover(index) => self.start_prover(index),
             Node::Replica(index) => self.start_replica(index),
@@ -389,7 +399,10 @@ impl World {
     pub fn poll(&mut self, node: Node) -> Result<()> {
         match node {
             Node::Device(index) => self.poll_device(index)?,
-            Node::Gateway(index) => self.poll_gateway(index)?,
+            Node::Gateway(index) => {
+                self.poll_gateway(index)?;
+                self.poll_door(index);
+            }
             Node::Dispatcher(index) => self.poll_dispatcher(index),
             Node::Prover(index) => self.poll_prover(index),
             Node::Replica(index) => self.poll_replica(index)?,
