@@ -10,7 +10,6 @@ fn play(scene: &Scene) {
 }
 
 #[test]
-#[should_panic(expected = "payments got too little")]
 fn payments_get_the_pool_in_a_rush_and_calm_returns_after_it() {
     play(&Scene::rush());
 }
