@@ -90,6 +90,16 @@ impl<C: Caller> Jobs<C> {
                         self.junk.found(out.now, job.client);
                         ending_for(refusal)
                     }
+                    // A replica would only call it pending, and its wallet would send it again and again.
+                    pool::Cause::OutOfTime if !job.is_promised() => {
+                        let left = job.time_left(chain, out.now);
+                        ending_for(pool::Refusal {
+                            cause: pool::Cause::Full,
+                            retry_after: left,
+                            expected_wait: left,
+                            ..refusal
+                        })
+                    }
                     _ => ending_for(refusal),
                 };
                 self.end(chain, out, id, ending);

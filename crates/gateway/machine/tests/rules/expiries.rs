@@ -9,7 +9,7 @@ use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
 
 use crate::{
     lanes::paying,
-    world::{MS, Phone, World},
+    world::{GOOD_WITNESS, MS, Phone, World},
 };
 
 const STEP_MS: u64 = 50;
@@ -364,4 +364,44 @@ fn a_wallet_whose_payment_committed_as_it_gave_up_finds_it_ahead_of_the_crowds_p
     world.gateway.allow_work(10);
     world.run(200);
     assert!(payer.reply().is_ok() && crowds.iter().all(|it| it[500].waits()));
+}
+
+#[test]
+fn a_payment_that_the_pool_drops_is_told_to_wait_out_its_time_and_costs_no_read() {
+    let mut world = World::new();
+    (world.pool.wait, world.pool.keeps_time) = (Duration::from_secs(30), true);
+    let payment = world.first(1);
+    let sender = world.prove_with(&payment, GOOD_WITNESS, 8000);
+    world.run(100);
+    assert!(sender.is_only_queued());
+    let (waiter, reads) = (world.await_outcome(&payment, 10_000), world.reads());
+    world.run(7500);
+    let refusal = waiter.reply().unwrap_err();
+    assert_eq!(
+        (refusal.cause(), refusal.is_queued),
+        (Cause::PoolFull, false)
+    );
+    assert!(refusal.retry_after() >= 400 * MS, "{refusal:?}");
+    assert_eq!(world.reads(), reads);
+}
+
+#[test]
+fn an_account_says_that_the_pool_is_full_with_a_pause_that_follows_the_overload() {
+    let mut world = World::new();
+    let mut pause_after = |queue_ms, ms| {
+        world.pool.wait = queue_ms * MS;
+        world.run(ms);
+        let phone = world.call(Call::Account(world.first(1).account()));
+        world.run(50);
+        let response = phone.reply().unwrap();
+        (response.pool_is_full, response.defer.as_secs())
+    };
+    assert_eq!(pause_after(100, 5000), (false, 0));
+    assert_eq!(pause_after(5000, 300), (true, 2));
+    assert_eq!(pause_after(5000, 15_000), (true, 40));
+    // Voids keep it busy, and a few more may join them.
+    assert_eq!(pause_after(500, 1000), (false, 0));
+    assert_eq!(pause_after(1500, 300), (true, 40));
+    assert_eq!(pause_after(0, 300), (false, 0));
+    assert_eq!(pause_after(5000, 300), (true, 2));
 }
