@@ -49,6 +49,8 @@ pub struct Row {
     pub deadline: u64,
     /// When the payer came back from the last drop that hit this payment.
     pub dropped_until: Option<Ms>,
+    /// From and until when a gateway's refusal for overload last told the payer to pause, while in doubt.
+    pub pause: Option<(Ms, Ms)>,
     pub claim_due: Option<Ms>,
     pub claim_dropped: bool,
     pub claim_receipt: Option<Ms>,

@@ -86,7 +86,7 @@ pub struct BlockFacts {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Findings {
     pub violations: Violations,
-    /// The unresolved payments, and those that only an outage excuses.
+    /// The unresolved payments, and those that only an outage or an overload excuses.
     pub late_by_the_clock: u64,
     /// By when the payer of each unresolved payment should have known.
     pub overdue: HashMap<PaymentId, i64>,
@@ -381,12 +381,12 @@ impl<'a> Audit<'a> {
                 found.failure_lags.push(lags);
             }
             let [first, last] = answers.map(|at| i64::from(at.unwrap_or(self.workload.run_end())));
-            let overdue = |due| {
-                let times = [(first, due), (last, deadline.final_answer)].into_iter();
+            let overdue = |dues: [i64; 2]| {
+                let times = [first, last].into_iter().zip(dues);
                 times.filter(|(at, due)| at > due).map(|it| it.1).next()
             };
             found.late_by_the_clock += u64::from(overdue(deadline.by_the_clock).is_some());
-            if let Some(due) = overdue(deadline.outages_excused) {
+            if let Some(due) = overdue(deadline.excused) {
                 violations.unresolved_payments += 1;
                 found.overdue.insert(id, due);
             }

@@ -1,7 +1,7 @@
 //! Checks every answer, keeps what the audit needs of it, and hands it to its asker.
 
 use tally_api::{
-    AccountAnswer, Answer, BlockPathAnswer, NotesPage, NullifiersAnswer, Refusal, ReplyBody,
+    AccountAnswer, Answer, BlockPathAnswer, Cause, NotesPage, NullifiersAnswer, Refusal, ReplyBody,
     Response,
 };
 use tally_protocol::{NeverReason, Outcome, SignedHeader};
@@ -127,6 +127,20 @@ impl Shard<'_> {
             .max(*seen);
     }
 
+    /// The refusal of an attempt holds up its payments, and any other all of a phone's.
+    fn note_pause(&self, device: &Device, attempt: Option<usize>, refusal: &Refusal) {
+        if refusal.is_queued || !matches!(refusal.cause(), Cause::PoolFull | Cause::Overloaded) {
+            return;
+        }
+        let payments = attempt.map_or(&device.open[..], |it| &self.evidence.built[it].pays);
+        for &payment in payments {
+            let mut row = self.world.row(payment);
+            if row.expired.or(row.receipt).or(row.failed).is_none() {
+                row.pause = Some((self.now, self.now.saturating_add(refusal.retry_after_ms)));
+            }
+        }
+    }
+
     fn tell_wallet(
         &mut self,
         device: &mut Device,
@@ -151,6 +165,7 @@ impl Shard<'_> {
                 if attempt.is_some_and(|attempt| device.ignores(asked.call, attempt, refusal)) {
                     return;
                 }
+                self.note_pause(device, attempt, refusal);
             }
             Ok(Response { answer, .. }) => {
                 let expired = matches!(
