@@ -43,14 +43,18 @@ struct Account {
 
 /// The accounts that have checked jobs in the queue. Proofs from a time of plenty leave no debt.
 #[derive(Default)]
-pub(super) struct Shares(HashMap<u64, Box<Account>>);
+pub(super) struct Shares {
+    accounts: HashMap<u64, Box<Account>>,
+    /// Of all their jobs.
+    pub counts: ByClass<u64>,
+}
 
 impl Shares {
     pub fn remove(&mut self, account: u64, key: JobKey) {
-        if let MapEntry::Occupied(mut account) = self.0.entry(account)
+        if let MapEntry::Occupied(mut account) = self.accounts.entry(account)
             && let Some(index) = account.get().jobs.iter().position(|job| job.key == key)
         {
-            account.get_mut().jobs.remove(index);
+            self.counts[account.get_mut().jobs.remove(index).class] -= 1;
             if account.get().jobs.is_empty() {
                 account.remove();
             }
@@ -69,7 +73,7 @@ impl Shares {
     }
 
     fn jobs_of(&self, account: u64) -> &[Queued] {
-        self.0.get(&account).map_or(&[], |it| &it.jobs)
+        self.accounts.get(&account).map_or(&[], |it| &it.jobs)
     }
 }
 
@@ -94,7 +98,8 @@ impl Dispatcher {
             // A claim that a payment takes along goes to the back. Its place is no payment's.
             None => (replaced.into_iter()).for_each(|(key, it)| self.queue_at(key, it, now, false)),
         }
-        let account = self.shares.0.entry(applicant.account).or_default();
+        self.shares.counts[class] += 1;
+        let account = self.shares.accounts.entry(applicant.account).or_default();
         let index = account.jobs.partition_point(|it| it.order < order);
         account.jobs.insert(index, Queued { key, order, class });
         account.is_heavy |= account.jobs.len() > LIGHT_JOBS || proofs > LIGHT_JOBS as f64;
@@ -110,16 +115,19 @@ impl Dispatcher {
     /// Gives the prover the job whose turn it is. False if the queue is empty.
     pub(super) fn start_next_queued(&mut self, now: Time, prover: LinkId) -> bool {
         let class = self.queue.next_class(self.config.claim_every);
-        let void = || self.next_void(now).filter(|_| class == Class::Payment);
         let in_line = self.next_in_line(now);
-        let Some(key) = in_line.or_else(void).or_else(|| self.queue.next(class)) else {
+        let Some(key) = in_line.or_else(|| self.queue.next(class)) else {
             return false;
         };
         let entry = &self.jobs[&key];
         let (class, rank) = entry.queued_as().expect("it is queued");
+        // A claim cannot commit before a void below it. A payment's gateway lifts such a void.
+        let is_void_below = |it: &Queued| {
+            it.class == Class::Void && class != Class::Payment && it.order.0 < entry.applicant.nonce
+        };
         // An unchecked job may be a stranger's, whose place the account has no part in.
         let first = (self.shares.jobs_of(entry.applicant.account).iter())
-            .find(|it| it.class == class)
+            .find(|it| it.class == class || is_void_below(it))
             .filter(|_| entry.check == Check::Passed)
             // The line's turns are counted, so only its own jobs get them.
             .filter(|it| in_line.is_none() || self.jobs[&it.key].due.is_some())
