@@ -6,7 +6,10 @@
 use std::{io, net::SocketAddr};
 
 use futures::future::BoxFuture;
-use tally_client::{names, sockets::{Datagrams, Sockets, Stream, System}};
+use tally_client::{
+    names,
+    sockets::{Datagrams, Sockets, Stream, System},
+};
 use tokio::net::{TcpSocket, UdpSocket};
 
 /// The low 24 bits pick the address.

@@ -9,7 +9,11 @@ use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use tally_curve::Signed;
 use zeroize::Zeroizing;
 
-use crate::{Hash, hpke::{SealingSecret, shortcuts}, ids::byte_string};
+use crate::{
+    Hash,
+    hpke::{SealingSecret, shortcuts},
+    ids::byte_string,
+};
 
 byte_string!(
     /// An Ed25519 public key.
@@ -53,7 +57,10 @@ impl SigningKey {
 
     pub fn sign(&self, digest: &Hash) -> Signature {
         shortcuts::ask(|it| it.sign(&self.seed, digest)).unwrap_or_else(|| {
-            let signed = self.pair.get_or_init(|| pair_of(&self.seed)).sign(&digest.0);
+            let signed = self
+                .pair
+                .get_or_init(|| pair_of(&self.seed))
+                .sign(&digest.0);
             Signature(signed.as_ref().try_into().expect("a signature is 64 bytes"))
         })
     }

@@ -94,9 +94,7 @@ async fn copies_of(replicas: Arc<[Replica]>, height: u64) -> Vec<Option<Block>> 
             return model.clone();
         }
         match &model {
-            Some(block) if replica.read(|| replica.serves(block)).await? => {
-                model.clone()
-            }
+            Some(block) if replica.read(|| replica.serves(block)).await? => model.clone(),
             _ => replica.read(|| replica.reader.block(height)).await,
         }
     };
@@ -148,8 +146,10 @@ pub async fn read_back(
     let fetch = |height| tokio::spawn(copies_of(replicas.clone(), height));
     let mut heights = stream::iter(first..=last).map(fetch).buffered(BLOCKS_AHEAD);
     // The two checks each have a thread, and neither waits for the other at every block.
-    let ((to_audit, for_audit), (to_replay, for_replay)) =
-        (sync_channel::<Vec<_>>(BLOCKS_AHEAD), sync_channel(BLOCKS_AHEAD));
+    let ((to_audit, for_audit), (to_replay, for_replay)) = (
+        sync_channel::<Vec<_>>(BLOCKS_AHEAD),
+        sync_channel(BLOCKS_AHEAD),
+    );
     let audit = || {
         let mut audit = Audit::new(workload, plan, record, keyring, &funded);
         (history.headers.iter()).for_each(|header| audit.add_header(header, 0));
@@ -161,12 +161,17 @@ pub async fn read_back(
             Some(dir) => Auditor::from_checkpoint(keyring.clone(), &funded, dir)?,
             None => Auditor::new(keyring.clone(), funded.clone())?,
         };
-        for_replay.into_iter().try_for_each(|it| replay.check(&it))?;
+        for_replay
+            .into_iter()
+            .try_for_each(|it| replay.check(&it))?;
         anyhow::Ok(replay)
     };
     let feed = async move {
         for height in first..=last {
-            let copies = heights.next().await.expect("there is one for each height")?;
+            let copies = heights
+                .next()
+                .await
+                .expect("there is one for each height")?;
             let block = copies.iter().flatten().next().cloned();
             let block = block.with_context(|| {
                 format!("the audit could not be made: no replica serves block {height}")
@@ -183,7 +188,10 @@ pub async fn read_back(
             let (audit, replay) = (scope.spawn(audit), scope.spawn(replay));
             Handle::current().block_on(feed)?;
             let crashed = |_| anyhow!("the audit has crashed");
-            anyhow::Ok((audit.join().map_err(crashed)?, replay.join().map_err(crashed)??))
+            anyhow::Ok((
+                audit.join().map_err(crashed)?,
+                replay.join().map_err(crashed)??,
+            ))
         })
     })?;
 

@@ -73,7 +73,8 @@ impl Shard<'_> {
     fn check(&mut self, asker: &Asker, response: &Response) -> bool {
         let header = header_of(&response.answer);
         let attested = header.is_none_or(|header| {
-            let is_news = asker.alone && !self.is_in_bulk && header.header.height > asker.seen_height;
+            let is_news =
+                asker.alone && !self.is_in_bulk && header.header.height > asker.seen_height;
             (!is_news || header.clone().check(self.headers.keyring()).is_ok())
                 && self.check_header(header)
         });

@@ -6,9 +6,7 @@ use std::collections::hash_map::Entry;
 
 use curve25519_dalek::{EdwardsPoint, MontgomeryPoint, constants::X25519_BASEPOINT};
 use foldhash::HashMap;
-use tally_protocol::{
-    Hash, Keyring, PublicKey, SealingKey, Signature, hpke::shortcuts::Shortcuts,
-};
+use tally_protocol::{Hash, Keyring, PublicKey, SealingKey, Signature, hpke::shortcuts::Shortcuts};
 
 use crate::walks::{Agreements, Nonces, signing_scalar};
 
@@ -100,7 +98,10 @@ mod tests {
     const PAYEE: [u8; 32] = [8; 32];
 
     fn in_bulk<T>(has_holds: bool, work: impl FnOnce() -> T) -> T {
-        let (keyring, gateway) = (TestNetwork::default().keyring(), SealingKey::from_secret(&GATEWAY));
+        let (keyring, gateway) = (
+            TestNetwork::default().keyring(),
+            SealingKey::from_secret(&GATEWAY),
+        );
         let arithmetic = Arithmetic::new(&keyring, &[gateway], has_holds);
         taking(&mut Some(Box::new(arithmetic)), work)
     }
@@ -139,7 +140,11 @@ mod tests {
     #[test]
     fn with_holds_a_note_has_the_bytes_that_the_kernel_wants() {
         let to = SealingKey::from_secret(&PAYEE);
-        let seal = || (SealingSecret::new(&[9; 32]).seal_once(&to, b"", b"", b"note")).unwrap().0;
+        let seal = || {
+            (SealingSecret::new(&[9; 32]).seal_once(&to, b"", b"", b"note"))
+                .unwrap()
+                .0
+        };
         assert_eq!(in_bulk(true, seal), seal());
     }
 
@@ -147,10 +152,18 @@ mod tests {
     fn wallets_signatures_hold_and_another_key_gets_no_weak_nonce() {
         let (authority, digest) = (SigningKey::from_seed(&[255; 32]), Hash([1; 32]));
         let signed = |seed: u8| SigningKey::from_seed(&[seed; 32]).sign(&digest);
-        let (signatures, authoritys) =
-            in_bulk(false, || (Vec::from_iter((0..200).map(signed)), authority.sign(&digest)));
+        let (signatures, authoritys) = in_bulk(false, || {
+            (
+                Vec::from_iter((0..200).map(signed)),
+                authority.sign(&digest),
+            )
+        });
         for (seed, signature) in (0..).zip(signatures) {
-            assert!(SigningKey::from_seed(&[seed; 32]).public().signed(&digest, &signature));
+            assert!(
+                SigningKey::from_seed(&[seed; 32])
+                    .public()
+                    .signed(&digest, &signature)
+            );
             assert_ne!(signature, signed(seed));
         }
         assert_eq!(authoritys, authority.sign(&digest));

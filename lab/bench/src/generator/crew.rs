@@ -106,8 +106,16 @@ pub(super) struct Crew(Arc<AtomicBool>);
 
 impl Crew {
     /// Each job gets a turn every `pace_ms`. The threads keep to `cores`, if there are any.
-    pub fn start(jobs: Vec<Job>, threads: usize, pace_ms: Ms, cores: Option<&Cores>) -> Result<Self> {
-        let (rota, crew) = (Arc::new(Rota::new(jobs, threads, pace_ms)), Self(Arc::default()));
+    pub fn start(
+        jobs: Vec<Job>,
+        threads: usize,
+        pace_ms: Ms,
+        cores: Option<&Cores>,
+    ) -> Result<Self> {
+        let (rota, crew) = (
+            Arc::new(Rota::new(jobs, threads, pace_ms)),
+            Self(Arc::default()),
+        );
         let spawn = || {
             for thread in 0..threads {
                 let (rota, has_ended) = (rota.clone(), crew.0.clone());

@@ -194,7 +194,10 @@ impl Generator {
         let (mut shards, mut connecting, mut jobs) = (Vec::new(), Vec::new(), Vec::new());
         for (index, mail) in (0..).zip(mail) {
             let ((ready, connected), (start, started)) = (oneshot::channel(), oneshot::channel());
-            let arithmetic = world.placement.is_in_bulk(index).then(|| world.arithmetic());
+            let arithmetic = world
+                .placement
+                .is_in_bulk(index)
+                .then(|| world.arithmetic());
             let (world, (done, finished)) = (world.clone(), oneshot::channel());
             let play = async move {
                 let mut shard = match Shard::connect(&world, index, mail).await {

@@ -1,6 +1,9 @@
 //! Cold and listening phones, whose calls go through a client of their own.
 
-use std::{collections::VecDeque, time::{Duration, Instant}};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
@@ -18,7 +21,9 @@ use super::{
 };
 use crate::{
     draws::{Presence, Traits},
-    phones::{APP_CLOSES_AFTER_MS, Clients, Connection, News, PhoneCommand, Phones, Ports, SharedPorts},
+    phones::{
+        APP_CLOSES_AFTER_MS, Clients, Connection, News, PhoneCommand, Phones, Ports, SharedPorts,
+    },
     record::{GeneratorPart, LATE_TAP_MS},
     workload::{Ms, WalletId},
 };
@@ -198,7 +203,10 @@ impl Shard<'_> {
         let own = &mut self.own;
         own.askers.insert(asker.ticket, asker);
         if let Some(clients) = own.here(self.world, owner) {
-            let (inbox, ticket) = (self.world.inboxes[self.index as usize].clone(), asker.ticket);
+            let (inbox, ticket) = (
+                self.world.inboxes[self.index as usize].clone(),
+                asker.ticket,
+            );
             let done = move |reply| _ = inbox.send((None, Task::Reply((ticket, reply).into())));
             return clients.call(on, ticket, request.into(), done);
         }

@@ -12,7 +12,9 @@ use tally_proof::PROOF_TIME;
 use super::Options;
 use crate::{
     plan::Part,
-    workload::{Action, Burst, FIRST_PHONE, Fault, REAL_ONE_IN, Skew, WalletId, Workload, stays_real},
+    workload::{
+        Action, Burst, FIRST_PHONE, Fault, REAL_ONE_IN, Skew, WalletId, Workload, stays_real,
+    },
 };
 
 /// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
@@ -87,7 +89,11 @@ impl Placement {
         let mut loners = Vec::new();
         for wallet in workload.bursts.iter().map(|burst| burst.payer).chain(heavy) {
             let is_sampled = options.bulk && stays_real(wallet);
-            if part.holds(wallet) && !is_sampled && !loners.contains(&wallet) && loners.len() < MAX_LONERS {
+            if part.holds(wallet)
+                && !is_sampled
+                && !loners.contains(&wallet)
+                && loners.len() < MAX_LONERS
+            {
                 loners.push(wallet);
             }
         }
@@ -158,7 +164,9 @@ impl Placement {
         let others = self.phone_shards - self.sample_shards;
         match shard {
             _ if shard < self.sample_shards => (self.phones.end / REAL_ONE_IN) as usize + 1,
-            _ if shard < self.phone_shards => (self.phones.end / self.part.of / others) as usize + 1,
+            _ if shard < self.phone_shards => {
+                (self.phones.end / self.part.of / others) as usize + 1
+            }
             _ => FIRST_PHONE as usize,
         }
     }
@@ -251,7 +259,10 @@ mod tests {
             shards: Some(4),
             ..Options::default()
         };
-        for (bulk, index) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        for (bulk, index) in [false, true]
+            .into_iter()
+            .flat_map(|it| [(it, 0), (it, 1), (it, 2)])
+        {
             let options = Options { bulk, ..options };
             let placement = Placement::new(&workload, Part { index, of: 3 }, options);
             for wallet in (0..1234).filter(|&wallet| placement.part.holds(wallet)) {

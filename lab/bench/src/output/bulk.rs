@@ -42,7 +42,10 @@ impl Bulk {
 fn agree(bulk: &Waits, real: &[f64]) -> bool {
     let count = real.len() as f64;
     let holds = |(share, ms): (f64, f64)| {
-        let (low, high) = (ms * (1.0 - TOLERANCE) - TOLERANCE_MS, ms * (1.0 + TOLERANCE) + TOLERANCE_MS);
+        let (low, high) = (
+            ms * (1.0 - TOLERANCE) - TOLERANCE_MS,
+            ms * (1.0 + TOLERANCE) + TOLERANCE_MS,
+        );
         let under = real.iter().filter(|&&it| it < low).count() as f64;
         let not_over = real.iter().filter(|&&it| it <= high).count() as f64;
         let chance = DEVIATIONS * (count * share * (1.0 - share)).sqrt();
@@ -64,7 +67,9 @@ pub(super) fn wait_counts(taps: &[Tap]) -> Vec<WaitCount> {
     let mut counts = BTreeMap::<_, u32>::new();
     for tap in taps.iter().filter(|it| it.has_only(Some("cold"))) {
         let wait = (tap.row.receipt).map(|at| at.saturating_sub(tap.at).next_multiple_of(STEP_MS));
-        *counts.entry((tap.at / 1000, tap.is_real, wait)).or_default() += 1;
+        *counts
+            .entry((tap.at / 1000, tap.is_real, wait))
+            .or_default() += 1;
     }
     let row = |((second, is_real, wait_ms), count)| WaitCount {
         second,
@@ -94,8 +99,14 @@ mod tests {
         assert!(agrees(waits(100_000, 8.0, 0.0), waits(2000, 0.0, 0.0)));
         assert!(agrees(waits(100_000, 0.0, 0.3), waits(2000, 0.0, 0.3)));
         for (later, unpaid) in [(40.0, 0.0), (-40.0, 0.0), (0.0, 0.03)] {
-            assert!(!agrees(waits(100_000, later, unpaid), waits(2000, 0.0, 0.0)));
-            assert!(!agrees(waits(100_000, 0.0, 0.0), waits(2000, later, unpaid)));
+            assert!(!agrees(
+                waits(100_000, later, unpaid),
+                waits(2000, 0.0, 0.0)
+            ));
+            assert!(!agrees(
+                waits(100_000, 0.0, 0.0),
+                waits(2000, later, unpaid)
+            ));
         }
         assert!(!agrees(waits(100, 0.0, 0.0), Vec::new()));
     }

@@ -58,7 +58,7 @@ impl Display for Summary {
         }
         writeln!(
             f,
-            "outcomes learnt late: {} by the clock, {} with outages excused",
+            "outcomes learnt late: {} by the clock, {} with outages and overloads excused",
             self.late_by_the_clock, self.violations.unresolved_payments
         )?;
         writeln!(
@@ -97,8 +97,14 @@ impl Summary {
                 self.cold_calm.filter(|_| !self.faults.is_empty()),
             ),
             ("  at the highest rate".to_owned(), self.cold_plateau),
-            ("the bulk's ordinary wait".to_owned(), bulk.and_then(|it| it.ordinary)),
-            ("the bulk's cold wait".to_owned(), bulk.and_then(|it| it.cold)),
+            (
+                "the bulk's ordinary wait".to_owned(),
+                bulk.and_then(|it| it.ordinary),
+            ),
+            (
+                "the bulk's cold wait".to_owned(),
+                bulk.and_then(|it| it.cold),
+            ),
             ("notice".to_owned(), self.notice),
             ("impatient phones' wait".to_owned(), self.impatient),
             ("wait of all taps".to_owned(), self.all_taps),

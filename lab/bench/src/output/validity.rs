@@ -56,7 +56,10 @@ impl Validity {
             let windows = first(schedule_end).chunks(WINDOW_S);
             Vec::from_iter(windows.map(|it| share(it.iter().map(taps))))
         };
-        let (all, real) = (shares(|it| it.real_taps + it.bulk_taps), shares(|it| it.real_taps));
+        let (all, real) = (
+            shares(|it| it.real_taps + it.bulk_taps),
+            shares(|it| it.real_taps),
+        );
         let valid_by_seconds = late_seconds * 100 <= run_end.div_ceil(1000).max(1) as usize;
         let valid_by_taps = worst(&all).max(worst(&real)) < LATE_TAP_SHARE;
         let kept_up = match record.parts {

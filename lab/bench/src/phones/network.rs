@@ -6,7 +6,10 @@ mod shared;
 use std::{
     io, mem,
     pin::Pin,
-    sync::{Arc, atomic::{AtomicU32, Ordering::Relaxed}},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::Duration,
 };
@@ -64,7 +67,12 @@ impl Network {
 
     /// Counts the errors that no real phone would meet.
     fn note(&self, error: &io::Error) {
-        let shortages = [Errno::MFILE, Errno::NFILE, Errno::ADDRNOTAVAIL, Errno::ADDRINUSE];
+        let shortages = [
+            Errno::MFILE,
+            Errno::NFILE,
+            Errno::ADDRNOTAVAIL,
+            Errno::ADDRINUSE,
+        ];
         if Errno::from_io_error(error).is_some_and(|it| shortages.contains(&it)) {
             self.shortages.fetch_add(1, Relaxed);
         }

@@ -34,7 +34,11 @@ async fn obey() -> Result<()> {
     let news = Arc::new(Teller::new(news, file.keyring.clone()));
     let gateways = Gateways::of(&file)?;
     tokio::spawn(report(news.clone(), gateways.clone()));
-    let ports = if block_udp { Ports::Blocked } else { Ports::Own };
+    let ports = if block_udp {
+        Ports::Blocked
+    } else {
+        Ports::Own
+    };
     let mut clients = Clients::start(&gateways, ports).await?;
     while let Some(order) = orders.next().await {
         match order {
@@ -44,14 +48,19 @@ async fn obey() -> Result<()> {
             PhoneCommand::Cancel { on, id } => clients.cancel(on, id),
             PhoneCommand::Call { on, call } => {
                 let (pb::Call { id, body }, news) = (pb::Call::decode(call)?, news.clone());
-                clients.call(on, id, body.expect("the generator gave it one"), move |body| {
-                    let reply = pb::Reply {
-                        id,
-                        body: Some(body),
-                        charter: 0,
-                    };
-                    news.tell(News::Reply(reply.encode_to_vec().into()));
-                });
+                clients.call(
+                    on,
+                    id,
+                    body.expect("the generator gave it one"),
+                    move |body| {
+                        let reply = pb::Reply {
+                            id,
+                            body: Some(body),
+                            charter: 0,
+                        };
+                        news.tell(News::Reply(reply.encode_to_vec().into()));
+                    },
+                );
             }
         }
         if let times @ 1.. = clients.take_shortages() {

@@ -4,7 +4,9 @@ use super::{Bench, Row, soon};
 use crate::harness::{text, turn};
 
 fn total(rows: &[Row], column: &str) -> f64 {
-    rows.iter().map(|it| it[column].parse::<f64>().unwrap()).sum()
+    rows.iter()
+        .map(|it| it[column].parse::<f64>().unwrap())
+        .sum()
 }
 
 #[tokio::test]
@@ -43,15 +45,19 @@ async fn the_bulk_plays_races_drops_and_a_dead_gateway_and_every_payment_is_paid
     assert_eq!(summary["cold"]["count"], real);
     assert_eq!(summary["bulk"]["cold"]["count"], cold().count() - real);
     assert_eq!(total(&waits, "count"), cold().count() as f64);
-    assert!(bench.table("gateways.csv").iter().any(|it| it["gateway"] == "2"));
+    assert!(
+        bench
+            .table("gateways.csv")
+            .iter()
+            .any(|it| it["gateway"] == "2")
+    );
 }
 
 #[tokio::test]
 async fn two_bulks_share_a_run_with_holds_which_is_judged_by_its_taps() {
     let _turn = turn().await;
-    let bench = Bench::new(
-        "rate = [[0, 20], [5, 20]]\ngive_up_s = 12\ncold_share = 0.5\nhold_share = 0.5",
-    );
+    let bench =
+        Bench::new("rate = [[0, 20], [5, 20]]\ngive_up_s = 12\ncold_share = 0.5\nhold_share = 0.5");
     let (_cluster, dir) = (bench.start_cluster().await, bench.path("network"));
     let (cluster, start) = (["--bulk", "--cluster", text(&dir)], soon());
     let part = async |part| {

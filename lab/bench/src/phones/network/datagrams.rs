@@ -132,7 +132,11 @@ impl Port {
             loop {
                 let mut packet = ReadBuf::uninit(&mut space);
                 let received = ready!(wire.socket.poll_recv(cx, &mut packet));
-                Inbox::pass_down(&wire.holder, &line, received.map(|()| packet.filled().to_vec()));
+                Inbox::pass_down(
+                    &wire.holder,
+                    &line,
+                    received.map(|()| packet.filled().to_vec()),
+                );
             }
         });
         let _reading = AbortOnDropHandle::new(tokio::spawn(read));

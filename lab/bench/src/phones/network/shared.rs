@@ -133,12 +133,18 @@ struct Share {
 
 impl Datagrams for Share {
     fn send(&mut self, packet: &[u8]) -> io::Result<()> {
-        let number = Packet::decode(packet).ok_or(io::ErrorKind::InvalidData)?.call;
+        let number = Packet::decode(packet)
+            .ok_or(io::ErrorKind::InvalidData)?
+            .call;
         if !self.numbers.contains(&number) {
             self.numbers.push(number);
             (self.port.callers.lock().by_number).insert(number, Arc::downgrade(&self.inbox));
         }
-        let (port, packet, one_way) = (self.port.clone(), packet.to_vec(), self.inbox.lock().one_way);
+        let (port, packet, one_way) = (
+            self.port.clone(),
+            packet.to_vec(),
+            self.inbox.lock().one_way,
+        );
         (self.port.line).after(one_way, move || port.send(number, &packet));
         Ok(())
     }
@@ -169,7 +175,9 @@ mod tests {
 
     async fn probing(gateway: &UdpSocket) -> (SharedPorts, Vec<Box<dyn Datagrams>>) {
         let address = gateway.local_addr().unwrap().to_string();
-        let ports = SharedPorts::open(std::slice::from_ref(&address)).await.unwrap();
+        let ports = SharedPorts::open(std::slice::from_ref(&address))
+            .await
+            .unwrap();
         let probe = |number| {
             let mut phone = ports.join(&address, ONE_WAY).unwrap();
             phone.send(&Packet::probe(number, 0)).unwrap();
@@ -188,7 +196,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_packet_takes_half_the_round_trip_each_way_and_reaches_only_its_own_phone() {
-        let (gateway, start) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), Instant::now());
+        let (gateway, start) = (
+            UdpSocket::bind("127.0.0.1:0").await.unwrap(),
+            Instant::now(),
+        );
         let ((_ports, phones), mut bytes) = (probing(&gateway).await, [0; 64]);
         for _ in 0..PHONES {
             let (length, from) = gateway.recv_from(&mut bytes).await.unwrap();
@@ -196,7 +207,10 @@ mod tests {
             gateway.send_to(&bytes[..length], from).await.unwrap();
         }
         for (number, mut phone) in (0..).zip(phones) {
-            assert_eq!(receive(&mut *phone).await.unwrap(), Packet::probe(number, 0));
+            assert_eq!(
+                receive(&mut *phone).await.unwrap(),
+                Packet::probe(number, 0)
+            );
             assert!(start.elapsed() >= 2 * ONE_WAY);
         }
     }
@@ -208,7 +222,10 @@ mod tests {
         drop(gateway);
         for mut phone in phones {
             let heard = tokio::time::timeout(Duration::from_secs(30), receive(&mut *phone)).await;
-            assert_eq!(heard.unwrap().unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+            assert_eq!(
+                heard.unwrap().unwrap_err().kind(),
+                io::ErrorKind::ConnectionRefused
+            );
         }
     }
 }
