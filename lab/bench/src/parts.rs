@@ -22,6 +22,14 @@ const VERSION: u32 = 5;
 pub trait Merge: BorshSerialize + BorshDeserialize {
     /// Adds another generator's.
     fn merge(&mut self, other: Self);
+
+    /// Takes the form in which it is written and merged.
+    fn pack(&mut self) {}
+
+    /// Undoes that, once all are merged. `None` if it makes no sense.
+    fn unpack(&mut self) -> Option<()> {
+        Some(())
+    }
 }
 
 /// For a command that also has `--cluster`.
@@ -85,7 +93,7 @@ impl Parts {
         if !self.merge.is_empty() {
             return merge(&self.merge, &run).map(Some);
         }
-        let (record, start_at) = (play.await?, self.start_at);
+        let (mut record, start_at) = (play.await?, self.start_at);
         let Some(part) = self.part else {
             return Ok(Some(record));
         };
@@ -95,6 +103,7 @@ impl Parts {
             part,
             start_at,
         };
+        record.pack();
         let bytes = files::with_checksum(encode(&(VERSION, label, record)));
         fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
         println!("{}", path.display());
@@ -142,5 +151,7 @@ fn merge<T: Merge>(paths: &[PathBuf], run: &RunName) -> Result<T> {
             }
         }
     }
-    Ok(whole.context("no record was given")?.1)
+    let (_, mut whole) = whole.context("no record was given")?;
+    whole.unpack().context("the records do not fit together")?;
+    Ok(whole)
 }

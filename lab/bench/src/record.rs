@@ -1,9 +1,6 @@
 //! What the wallets did and were told, and what was seen of the servers meanwhile.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -285,38 +282,52 @@ pub struct Record {
     /// Only a sample of the wallets were left as they are shipped.
     pub has_bulk: bool,
     /// By `PaymentId`.
-    #[borsh(serialize_with = "write_rows", deserialize_with = "read_rows")]
+    #[borsh(skip)]
     pub rows: Vec<Row>,
+    pub packed_rows: PackedRows,
     pub evidence: Evidence,
     pub servers: Vec<ServerSecond>,
     pub usage: BTreeMap<String, Usage>,
     pub faults: Vec<InflictedFault>,
 }
 
-/// Leaves out the empty ones, which are those of all other parts' wallets.
-fn write_rows(rows: &[Row], out: &mut impl io::Write) -> io::Result<()> {
-    let filled = rows.iter().enumerate().filter(|it| *it.1 != Row::default());
-    BorshSerialize::serialize(&(rows.len(), Vec::from_iter(filled)), out)
-}
-
-fn read_rows(input: &mut impl io::Read) -> io::Result<Vec<Row>> {
-    let (count, filled) = <(usize, Vec<(usize, Row)>)>::deserialize_reader(input)?;
-    let mut rows = vec![Row::default(); count];
-    for (id, row) in filled {
-        *rows.get_mut(id).ok_or(io::ErrorKind::InvalidData)? = row;
-    }
-    Ok(rows)
+/// A part's file leaves out the rows of all other parts' wallets, and so does its record until it is merged.
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct PackedRows {
+    count: usize,
+    filled: Vec<(PaymentId, Row)>,
 }
 
 impl Merge for Record {
+    fn pack(&mut self) {
+        let rows = std::mem::take(&mut self.rows);
+        let count = rows.len();
+        let filled = (0..)
+            .zip(rows)
+            .filter(|it| it.1 != Row::default())
+            .collect();
+        self.packed_rows = PackedRows { count, filled };
+    }
+
+    fn unpack(&mut self) -> Option<()> {
+        let PackedRows { count, filled } = std::mem::take(&mut self.packed_rows);
+        self.rows = vec![Row::default(); count];
+        for (id, row) in filled {
+            let ours = self.rows.get_mut(id as usize)?;
+            match *ours == Row::default() {
+                true => *ours = row,
+                false => ours.merge(row),
+            }
+        }
+        Some(())
+    }
+
     /// Only part 0 has asked the servers.
     fn merge(&mut self, other: Self) {
         if other.servers.iter().any(|it| !it.heights.is_empty()) {
             self.servers = other.servers;
         }
-        for (ours, theirs) in self.rows.iter_mut().zip(other.rows) {
-            ours.merge(theirs);
-        }
+        self.packed_rows.filled.extend(other.packed_rows.filled);
         self.has_bulk |= other.has_bulk;
         self.evidence.merge(other.evidence);
         for (role, theirs) in other.usage {

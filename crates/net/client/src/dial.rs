@@ -9,11 +9,14 @@ use rustls::{
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::ServerName,
 };
+use tally_protocol::SealingKey;
 use tokio_rustls::TlsConnector;
 use tonic::codegen::http::uri::Authority;
 
 use crate::{
-    Trust,
+    Gateways, Learned, Trust,
+    learned::Storage,
+    machine::Known,
     sockets::{PacketSize, PacketSizes, Sockets, Stream, System},
     traffic::TrafficCounter,
     wire::{Socket, Wire},
@@ -35,7 +38,20 @@ pub struct Dialer {
     tls: Arc<ClientConfig>,
 }
 
+impl Gateways {
+    /// For another driver of a phone's machine, such as a load generator's: what the machine starts from,
+    /// and each gateway with its key for datagrams.
+    pub fn for_driver(&self, learned: Learned) -> (Known, Vec<(Dialer, Option<SealingKey>)>) {
+        let storage = Storage::new(learned, self.clone());
+        let servers = self.list.iter().enumerate();
+        let servers = servers.map(|(server, (dialer, _))| (dialer.clone(), storage.key(server)));
+        (storage.known(), servers.collect())
+    }
+}
+
 impl Dialer {
+    pub const NO_ROOM: io::ErrorKind = NO_ROOM;
+
     /// The server at `address` must show a certificate for `name`. `tls` names the protocol, and
     /// checks certificates with `trust`.
     pub fn new(address: &str, name: &str, tls: Arc<ClientConfig>, trust: &Trust) -> Result<Self> {
@@ -52,6 +68,10 @@ impl Dialer {
         })
     }
 
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
     #[must_use]
     pub fn over(self, sockets: Arc<dyn Sockets>) -> Self {
         Self { sockets, ..self }
@@ -62,13 +82,13 @@ impl Dialer {
         self.sockets.resolve(&self.address).await
     }
 
-    pub(crate) async fn connect(&self, packets: PacketSize) -> io::Result<Box<dyn Stream>> {
+    pub async fn connect(&self, packets: PacketSize) -> io::Result<Box<dyn Stream>> {
         self.sockets.connect_with(&self.address, packets).await
     }
 
     /// Returns as soon as the client's last flight is written, so that a call can follow it. The
     /// hello carries these further ALPN `names`.
-    pub(crate) async fn secure(
+    pub async fn secure(
         &self,
         stream: Box<dyn Stream>,
         filler: &'static [u8],

@@ -5,6 +5,8 @@ mod read_back;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Ordering;
+
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use serde::Serialize;
 use tally_protocol::{
@@ -22,6 +24,9 @@ use crate::{
     record::{Belief, Built, Fingerprint, Record},
     workload::{WalletId, Workload},
 };
+
+/// Nearly always enough to find one of a billion accounts.
+const GUESSES: usize = 8;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Violations {
@@ -159,7 +164,7 @@ impl<'a> Audit<'a> {
                 .collect(),
             forged: evidence.forged.iter().copied().collect(),
             committed: HashMap::with_capacity(evidence.built.len()),
-            nullifiers: HashSet::new(),
+            nullifiers: HashSet::with_capacity(record.rows.len()),
             accounts: HashMap::with_capacity(evidence.beliefs.len()),
             gains: HashMap::with_capacity(evidence.beliefs.len()),
             believed_gains: evidence.beliefs.iter().map(unknown_yet).collect(),
@@ -261,14 +266,8 @@ impl<'a> Audit<'a> {
 
         let next = (intent.nonce(), intent.new_commitment().into());
         let (nonce, commitment) = self.accounts.insert(account, next).unwrap_or_else(|| {
-            let row = self
-                .funded
-                .binary_search_by_key(&account, |row| row.account);
-            (
-                0,
-                row.map_or(EMPTY_COMMITMENT, |at| self.funded[at].commitment)
-                    .into(),
-            )
+            let row = find(self.funded, &account);
+            (0, row.map_or(EMPTY_COMMITMENT, |it| it.commitment).into())
         });
         let follows = intent.nonce() == nonce + 1 && commitment == intent.old_commitment().into();
         violations.broken_chains += u64::from(!follows);
@@ -394,6 +393,25 @@ impl<'a> Audit<'a> {
         found.violations = violations;
         found
     }
+}
+
+/// Ids are hashes, so each guess by proportion comes far nearer than a halving would. Every step
+/// in a list of millions misses the caches.
+fn find<'a>(mut sorted: &'a [FundedAccount], account: &AccountId) -> Option<&'a FundedAccount> {
+    let lead =
+        |id: &AccountId| u64::from_be_bytes(*id.0.first_chunk().expect("it is longer")) as f64;
+    let (mut low, mut high) = (0.0, u64::MAX as f64);
+    for _ in 0..GUESSES {
+        let share = (lead(account) - low) / (high - low);
+        let at = ((share * sorted.len() as f64) as usize).min(sorted.len().checked_sub(1)?);
+        match sorted[at].account.cmp(account) {
+            Ordering::Equal => return Some(&sorted[at]),
+            Ordering::Less => (low, sorted) = (lead(&sorted[at].account), &sorted[at + 1..]),
+            Ordering::Greater => (high, sorted) = (lead(&sorted[at].account), &sorted[..at]),
+        }
+    }
+    let at = sorted.binary_search_by_key(account, |it| it.account);
+    at.ok().map(|at| &sorted[at])
 }
 
 fn count<T>(items: impl IntoIterator<Item = T>, counts: impl Fn(T) -> bool) -> u64 {

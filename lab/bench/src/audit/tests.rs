@@ -515,3 +515,24 @@ fn what_only_the_replay_finds_fails_the_audit_too() {
         (1, 2)
     );
 }
+
+#[test]
+fn a_funded_account_is_found_however_the_ids_are_spread() {
+    let hashed = |it: u32| tally_protocol::Namespace::WalletKey.hash(&it).0;
+    let crowded =
+        |it: u32| std::array::from_fn(|i| if i < 28 { 9 } else { it.to_be_bytes()[i - 28] });
+    for id in [hashed as fn(u32) -> [u8; 32], crowded] {
+        let row = |it: u32| FundedAccount {
+            account: AccountId(id(2 * it)),
+            commitment: EMPTY_COMMITMENT,
+        };
+        let mut funded = Vec::from_iter((0..3000).map(row));
+        funded.sort_by_key(|it| it.account);
+        for number in 0..6000 {
+            let account = AccountId(id(number));
+            let found = find(&funded, &account).map(|it| it.account);
+            assert_eq!(found, (number % 2 == 0).then_some(account));
+        }
+        assert!(find(&[], &AccountId(id(0))).is_none());
+    }
+}

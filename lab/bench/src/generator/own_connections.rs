@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use prost::Message;
 use rustix::process::{Resource, getrlimit};
 use tally_api::{Call, ReplyBody, Request, pb};
-use tally_client::{Gateways, Traffic};
+use tally_client::{Gateways, Patience, Traffic};
 use tally_wallet_machine::Wallet;
 
 use super::{
@@ -21,9 +21,7 @@ use super::{
 };
 use crate::{
     draws::{Presence, Traits},
-    phones::{
-        APP_CLOSES_AFTER_MS, Clients, Connection, News, PhoneCommand, Phones, Ports, SharedPorts,
-    },
+    phones::{APP_CLOSES_AFTER_MS, Connection, Crowd, News, PhoneCommand, Phones, Visit},
     record::{GeneratorPart, LATE_TAP_MS},
     workload::{Ms, WalletId},
 };
@@ -47,7 +45,7 @@ const LONGEST_STALL_MS: Ms = 60_000;
 pub(super) struct OwnConnections {
     pub phones: Phones,
     /// In the bulk, only listeners are left to other processes.
-    here: Option<Clients>,
+    crowd: Option<Crowd>,
     askers: HashMap<Ticket, Asker>,
     /// When real wallets' taps were due, with their number, while another process may yet make them late.
     handed_on: VecDeque<(Ms, u32)>,
@@ -56,13 +54,11 @@ pub(super) struct OwnConnections {
 impl OwnConnections {
     pub async fn start(world: &World, shard: u32, gateways: &Gateways) -> Result<Self> {
         let (workload, holds_phones) = (&world.workload, world.placement.holds_phones(shard));
-        let mut here = None;
+        let mut crowd = None;
         if world.placement.is_in_bulk(shard) && holds_phones && workload.cold_share.0 > 0.0 {
-            let ports = match world.options.block_udp {
-                true => Ports::Blocked,
-                false => Ports::Shared(SharedPorts::open(&world.network.gateways).await?),
-            };
-            here = Some(Clients::start(gateways, ports).await?);
+            let (Visit(learned), blocks_udp) =
+                (Visit::make(gateways).await?, world.options.block_udp);
+            crowd = Some(Crowd::start(gateways, learned, Patience::PHONE, blocks_udp).await?);
         }
         // Each tap may open its payer's app and its payee's.
         let apps = 2.0 * workload.rate.peak() * f64::from(APP_CLOSES_AFTER_MS / 1000)
@@ -70,7 +66,7 @@ impl OwnConnections {
         // A read holds its socket only briefly, but takes as much of a process's one thread as a tap.
         let apps =
             apps * (1.0 + f64::from(world.options.cold_reads) * workload.reads_per_payment.0 / 2.0);
-        let cold = f64::from(here.is_none()) * apps * workload.cold_share.0;
+        let cold = f64::from(crowd.is_none()) * apps * workload.cold_share.0;
         let sockets = cold + SOCKETS_A_LISTENER * f64::from(workload.listening.0);
         let sockets = sockets * world.placement.share_of_phones(shard);
         let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -89,19 +85,19 @@ impl OwnConnections {
                 processes,
                 hear,
             )?,
-            here,
+            crowd,
             askers: HashMap::default(),
             handed_on: VecDeque::new(),
         })
     }
 
-    /// The clients in this process, if that phone's is one of them.
-    fn here(&mut self, world: &World, phone: WalletId) -> Option<&mut Clients> {
-        (self.here.as_mut()).filter(|_| !world.workload.listeners().contains(&phone))
+    /// If that phone is in it.
+    fn crowd_of(&mut self, world: &World, phone: WalletId) -> Option<&mut Crowd> {
+        (self.crowd.as_mut()).filter(|_| !world.workload.listeners().contains(&phone))
     }
 
     pub fn take_shortages(&self) -> u32 {
-        self.here.as_ref().map_or(0, Clients::take_shortages)
+        self.crowd.as_ref().map_or(0, Crowd::take_shortages)
     }
 
     pub fn hand_on_taps(&mut self, due: Ms, count: u32) {
@@ -202,13 +198,8 @@ impl Shard<'_> {
         self.evidence.second(self.now).count_asked(&request.call);
         let own = &mut self.own;
         own.askers.insert(asker.ticket, asker);
-        if let Some(clients) = own.here(self.world, owner) {
-            let (inbox, ticket) = (
-                self.world.inboxes[self.index as usize].clone(),
-                asker.ticket,
-            );
-            let done = move |reply| _ = inbox.send((None, Task::Reply((ticket, reply).into())));
-            return clients.call(on, ticket, request.into(), done);
+        if let Some(crowd) = own.crowd_of(self.world, owner) {
+            return crowd.call(on, asker.ticket, request.into());
         }
         let call = pb::Call {
             id: asker.ticket,
@@ -227,8 +218,8 @@ impl Shard<'_> {
             self.world.placement.of(device.owner).1,
         );
         self.own.askers.remove(&id);
-        match self.own.here(self.world, device.owner) {
-            Some(clients) => clients.cancel(on, id),
+        match self.own.crowd_of(self.world, device.owner) {
+            Some(crowd) => crowd.cancel(on, id),
             None => self.own.phones.send(slot, PhoneCommand::Cancel { on, id }),
         }
     }
@@ -254,6 +245,18 @@ impl Shard<'_> {
         }
     }
 
+    pub fn serve_crowd(&mut self) {
+        let Some(crowd) = &mut self.own.crowd else {
+            return;
+        };
+        let (replies, calls) = (crowd.turn(), crowd.take_calls_sent());
+        for (ticket, body) in replies {
+            self.read_clock();
+            self.hear_reply(ticket, body);
+        }
+        self.evidence.second(self.now).calls_sent += calls;
+    }
+
     /// It may have held up any tap that the shard handed on meanwhile.
     fn hear_of_stall(&mut self, ms: Ms) {
         let now = self.now;
@@ -264,7 +267,7 @@ impl Shard<'_> {
         }
     }
 
-    pub fn hear_reply(&mut self, ticket: Ticket, body: ReplyBody) {
+    fn hear_reply(&mut self, ticket: Ticket, body: ReplyBody) {
         let Some(asker) = self.own.askers.remove(&ticket) else {
             return;
         };
@@ -287,8 +290,8 @@ impl Shard<'_> {
 
     pub fn close(&mut self, owner: WalletId, connection: Connection) {
         let slot = self.world.placement.of(owner).1;
-        match self.own.here(self.world, owner) {
-            Some(clients) => clients.close(connection),
+        match self.own.crowd_of(self.world, owner) {
+            Some(crowd) => crowd.close(connection),
             None => self.own.phones.send(slot, PhoneCommand::Close(connection)),
         }
     }

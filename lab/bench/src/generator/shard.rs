@@ -64,8 +64,6 @@ pub(super) enum Task {
     PollTip,
     /// From the processes that hold phones' own connections. `None`: one has ended.
     Hear(Option<News>),
-    /// From a client of a phone's own that is in this process.
-    Reply(Box<(Ticket, ReplyBody)>),
     Close(WalletId, Connection),
     CloseApp(DeviceId),
 }
@@ -262,6 +260,7 @@ impl<'a> Shard<'a> {
         self.clock = Some(clock);
         self.evidence.seconds.clear();
         while clock.now() <= end {
+            self.serve_crowd();
             self.take_mail();
             self.count_sent(self.gateways.take_traffic());
             let turn_end = clock.now() + LONGEST_TURN_MS;
@@ -269,7 +268,8 @@ impl<'a> Shard<'a> {
             while !idle && self.now < turn_end {
                 idle = !self.run_earliest() && !self.run_chore();
             }
-            match idle {
+            // The crew paces the bulk.
+            match idle && !self.is_in_bulk {
                 true => self.sleep(clock).await,
                 false => tokio::task::yield_now().await,
             }
@@ -458,7 +458,6 @@ impl<'a> Shard<'a> {
             Task::StartStale(spare) => self.start_stale(spare),
             Task::PollTip => self.poll_tip(),
             Task::Hear(news) => self.hear(news),
-            Task::Reply(reply) => self.hear_reply(reply.0, reply.1),
             Task::Close(owner, connection) => self.close(owner, connection),
             Task::CloseApp(id) => self.with_device(id, Self::close_app),
         }

@@ -1,10 +1,10 @@
 //! Phones with connections of their own.
 //!
-//! Their wallets live in the generator like any other. So do the clients of the bulk's cold phones, which
-//! share their UDP sockets. Other clients are in child processes, since one process may not be allowed as
+//! Their wallets live in the generator like any other. So do the links of the bulk's cold phones, in a
+//! [`crowd`]. Other phones' clients are in child processes, since one process may not be allowed as
 //! many sockets as a workload needs. This is the parent's side.
 
-mod clients;
+mod crowd;
 mod delay;
 mod network;
 mod news;
@@ -26,9 +26,9 @@ use tokio::{
 };
 use tokio_util::codec::LengthDelimitedCodec;
 
-pub(crate) use clients::Clients;
-pub(crate) use network::{Ports, SharedPorts};
+pub(crate) use crowd::Crowd;
 pub use process::run;
+pub(crate) use visit::Visit;
 
 use crate::workload::Ms;
 

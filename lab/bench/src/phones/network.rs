@@ -1,7 +1,6 @@
 //! A phone's network: real sockets, with half its round trip added to everything each way.
 
 mod datagrams;
-mod shared;
 
 use std::{
     io, mem,
@@ -25,42 +24,30 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use datagrams::UdpPorts;
-pub(crate) use shared::SharedPorts;
 
 use super::delay::DelayLine;
 use crate::own_address::OwnAddress;
 
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 
-/// Where phones get their UDP sockets.
-pub(crate) enum Ports {
-    /// One for each call.
-    Own,
-    Shared(SharedPorts),
-    /// Datagrams are lost without a word, as behind a firewall.
-    Blocked,
-}
-
 /// What the phones of one runtime share.
 pub(super) struct Network {
-    ports: Ports,
-    own_ports: UdpPorts,
+    ports: UdpPorts,
+    /// Datagrams are then lost without a word, as behind a firewall.
+    blocks_udp: bool,
     shortages: AtomicU32,
 }
 
 impl Network {
-    pub fn new(ports: Ports) -> Self {
-        let line = match &ports {
-            Ports::Shared(shared) => shared.line.clone(),
-            _ => DelayLine::start(),
-        };
+    pub fn new(blocks_udp: bool) -> Self {
         Self {
-            ports,
-            own_ports: UdpPorts::new(line),
+            ports: UdpPorts::new(DelayLine::start()),
+            blocks_udp,
             shortages: 0.into(),
         }
     }
 
+    /// How often since this was last asked the machine had no socket for a phone.
     pub fn take_shortages(&self) -> u32 {
         self.shortages.swap(0, Relaxed)
     }
@@ -98,23 +85,18 @@ impl Sockets for PhoneNetwork {
                 end: socket?,
                 is_relayed: false,
                 one_way,
-                line: network.own_ports.line.clone(),
+                line: network.ports.line.clone(),
             }) as _)
         }));
         async move { task.await? }.boxed()
     }
 
     fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
-        let at_hand: Option<Box<dyn Datagrams>> = match &self.network.ports {
-            Ports::Own => None,
-            Ports::Shared(ports) => ports.join(address, self.one_way),
-            Ports::Blocked => Some(Box::new(Firewall)),
-        };
-        if let Some(socket) = at_hand {
-            return std::future::ready(Ok(socket)).boxed();
+        if self.network.blocks_udp {
+            return async { Ok(Box::new(Firewall) as _) }.boxed();
         }
         let network = self.network.clone();
-        let lent = network.own_ports.lend(address, self.one_way);
+        let lent = network.ports.lend(address, self.one_way);
         lent.inspect_err(move |it| network.note(it)).boxed()
     }
 }
@@ -210,7 +192,7 @@ mod tests {
 
     fn network() -> PhoneNetwork {
         PhoneNetwork {
-            network: Network::new(Ports::Own).into(),
+            network: Network::new(false).into(),
             device: 1,
             one_way: ONE_WAY,
         }

@@ -8,7 +8,7 @@ use super::Connection;
 
 /// One real visit stands for those of all the phones in a process. It is made with UDP open, so a
 /// phone whose network blocks it has yet to find that out.
-pub(super) struct Visit(Learned);
+pub(crate) struct Visit(pub Learned);
 
 impl Visit {
     pub async fn make(gateways: &Gateways) -> Result<Self> {

@@ -22,7 +22,7 @@ use super::DelayLine;
 use crate::own_address::OwnAddress;
 
 /// No larger datagram crosses the internet whole.
-pub(super) const MAX_DATAGRAM_BYTES: usize = 1500;
+const MAX_DATAGRAM_BYTES: usize = 1500;
 /// For each gateway. About as many as one block's receipts set free.
 const MAX_IDLE_PORTS: usize = 128;
 
@@ -45,45 +45,11 @@ struct Wire {
     holder: Weak<Mutex<Inbox>>,
 }
 
-/// What has reached one phone's socket.
-pub(super) struct Inbox {
+#[derive(Default)]
+struct Inbox {
     packets: VecDeque<io::Result<Vec<u8>>>,
     waker: Option<Waker>,
-    pub one_way: Duration,
-}
-
-impl Inbox {
-    pub fn new(one_way: Duration) -> Arc<Mutex<Self>> {
-        Arc::new(Mutex::new(Self {
-            packets: VecDeque::new(),
-            waker: None,
-            one_way,
-        }))
-    }
-
-    /// The packet has yet to cross the phone's own link.
-    pub fn pass_down(inbox: &Weak<Mutex<Self>>, line: &DelayLine, packet: io::Result<Vec<u8>>) {
-        if let Some(inbox) = inbox.upgrade() {
-            let one_way = inbox.lock().one_way;
-            line.after(one_way, move || {
-                let mut inbox = inbox.lock();
-                inbox.packets.push_back(packet);
-                inbox.waker.take().into_iter().for_each(Waker::wake);
-            });
-        }
-    }
-
-    pub fn poll_recv(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Some(packet) = self.packets.pop_front() else {
-            self.waker = Some(cx.waker().clone());
-            return Poll::Pending;
-        };
-        Poll::Ready(packet.map(|it| buffer.put_slice(&it)))
-    }
-
-    pub fn close(&mut self) {
-        self.waker = None;
-    }
+    one_way: Duration,
 }
 
 impl UdpPorts {
@@ -108,7 +74,10 @@ impl UdpPorts {
                     line.clone(),
                 ),
             };
-            let inbox = Inbox::new(one_way);
+            let inbox = Arc::new(Mutex::new(Inbox {
+                one_way,
+                ..Inbox::default()
+            }));
             port.wire.lock().holder = Arc::downgrade(&inbox);
             Ok(Box::new(Loan {
                 port: Some(port),
@@ -132,15 +101,24 @@ impl Port {
             loop {
                 let mut packet = ReadBuf::uninit(&mut space);
                 let received = ready!(wire.socket.poll_recv(cx, &mut packet));
-                Inbox::pass_down(
-                    &wire.holder,
-                    &line,
-                    received.map(|()| packet.filled().to_vec()),
-                );
+                wire.pass_down(&line, received.map(|()| packet.filled().to_vec()));
             }
         });
         let _reading = AbortOnDropHandle::new(tokio::spawn(read));
         Self { wire, _reading }
+    }
+}
+
+impl Wire {
+    fn pass_down(&self, line: &DelayLine, packet: io::Result<Vec<u8>>) {
+        if let Some(inbox) = self.holder.upgrade() {
+            let one_way = inbox.lock().one_way;
+            line.after(one_way, move || {
+                let mut inbox = inbox.lock();
+                inbox.packets.push_back(packet);
+                inbox.waker.take().into_iter().for_each(Waker::wake);
+            });
+        }
     }
 }
 
@@ -159,20 +137,25 @@ impl Datagrams for Loan {
         self.line.after(self.inbox.lock().one_way, move || {
             let mut wire = wire.lock();
             if let Err(error) = wire.socket.send(&packet) {
-                Inbox::pass_down(&wire.holder, &line, Err(error));
+                wire.pass_down(&line, Err(error));
             }
         });
         Ok(())
     }
 
     fn poll_recv(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.inbox.lock().poll_recv(cx, buffer)
+        let mut inbox = self.inbox.lock();
+        let Some(packet) = inbox.packets.pop_front() else {
+            inbox.waker = Some(cx.waker().clone());
+            return Poll::Pending;
+        };
+        Poll::Ready(packet.map(|it| buffer.put_slice(&it)))
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        self.inbox.lock().close();
+        self.inbox.lock().waker = None;
         let mut idle = self.idle.lock();
         if idle.len() < MAX_IDLE_PORTS {
             idle.extend(self.port.take());

@@ -1,0 +1,203 @@
+//! A phone in the crowd and one with the shipped client meet the same troubles, in virtual time.
+
+use std::net::{TcpListener, TcpStream, UdpSocket};
+
+use bytes::Bytes;
+use tally_api::{
+    Call,
+    datagram::{Condition, Kind},
+};
+use tally_client::Client;
+
+use super::*;
+
+const ON: Connection = Connection {
+    device: 7,
+    life: 0,
+    rtt_ms: 60,
+    drift_ms: 0,
+    expects_money: false,
+};
+
+/// How a gateway answers each packet.
+type Manner = fn(&Packet) -> Option<Vec<u8>>;
+
+fn signal(kind: Kind, to: &Packet) -> Option<Vec<u8>> {
+    let (index, count, part) = (0, 1, &[0; 3][..]);
+    Some(
+        Packet {
+            kind,
+            index,
+            count,
+            part,
+            ..*to
+        }
+        .encode(),
+    )
+}
+
+const SILENT: Manner = |_| None;
+const HOLDS: Manner = |it| signal(Kind::Received, it);
+const WANTS_A_SESSION: Manner = |it| signal(Kind::UseSession, it);
+const BUSY: Manner = |it| {
+    let wait = it.wait(Condition::default(), Duration::from_millis(100));
+    wait.or_else(|| signal(Kind::UseSession, it))
+};
+
+#[derive(Debug, PartialEq)]
+enum Seen {
+    /// `number` counts those that this gateway has seen.
+    Packet {
+        number: usize,
+        copy: u16,
+        bytes: usize,
+    },
+    Dial,
+}
+
+struct Gateway {
+    udp: UdpSocket,
+    tcp: TcpListener,
+    manner: Manner,
+    numbers: Vec<u64>,
+    held: Vec<TcpStream>,
+    seen: Vec<(Ms, Seen)>,
+}
+
+impl Gateway {
+    fn new(manner: Manner) -> Self {
+        let bind = || {
+            let udp = UdpSocket::bind("127.0.0.1:0").unwrap();
+            Some((TcpListener::bind(udp.local_addr().unwrap()).ok()?, udp))
+        };
+        let (tcp, udp) = std::iter::repeat_with(bind).flatten().next().unwrap();
+        (tcp.set_nonblocking(true).and(udp.set_nonblocking(true))).unwrap();
+        let (numbers, held, seen) = Default::default();
+        Self {
+            udp,
+            tcp,
+            manner,
+            numbers,
+            held,
+            seen,
+        }
+    }
+
+    fn serve(&mut self, now: Ms) {
+        let mut space = [0; 1500];
+        while let Ok((bytes, from)) = self.udp.recv_from(&mut space) {
+            let packet @ Packet { call, copy, .. } = Packet::decode(&space[..bytes]).unwrap();
+            self.numbers
+                .extend((!self.numbers.contains(&call)).then_some(call));
+            let number = self.numbers.iter().position(|&it| it == call).unwrap();
+            self.seen.push((
+                now,
+                Seen::Packet {
+                    number,
+                    copy,
+                    bytes,
+                },
+            ));
+            if let Some(answer) = (self.manner)(&packet) {
+                self.udp.send_to(&answer, from).unwrap();
+            }
+        }
+        while let Ok((stream, _)) = self.tcp.accept() {
+            self.held.push(stream);
+            self.seen.push((now, Seen::Dial));
+        }
+    }
+}
+
+/// What each gateway sees of one payment in so many ms. The phone's thread rests for `stall` of them.
+async fn play(
+    manners: [Manner; 2],
+    is_in_crowd: bool,
+    ms: Ms,
+    stall: std::ops::Range<Ms>,
+) -> [Vec<(Ms, Seen)>; 2] {
+    let mut servers = manners.map(Gateway::new);
+    let addresses = servers
+        .each_ref()
+        .map(|it| it.udp.local_addr().unwrap().to_string());
+    let authority = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
+    let keys = [1, 2].map(|it| SealingKey::from_secret(&[it; 32]));
+    let gateways = Gateways::new(&authority, &addresses, &keys).unwrap();
+    let visited = serde_json::json!({ "udp_is_sure": true, "zones_at": unix_time().as_secs() });
+    let visited: Learned = serde_json::from_value(visited).unwrap();
+    let body = CallBody::from(
+        Call::Prove {
+            intent: vec![1; 400].into(),
+            sealed_witness: vec![2; 1200].into(),
+            ticket: Bytes::new(),
+            own_proof_ms: 0,
+            anchor_height: None,
+            patience_ms: 20_000,
+        }
+        .at_least(0),
+    );
+    let sockets = Arc::new(PhoneNetwork {
+        network: Network::new(false).into(),
+        device: ON.device,
+        one_way: Duration::from_millis(ON.rtt_ms.into()) / 2,
+    });
+    let client = Client::phone_over(
+        &gateways,
+        visited.of_another(ON.device, ON.rtt_ms, 0),
+        sockets,
+    );
+    let mut crowd = Crowd::start(&gateways, visited, Patience::PHONE, false)
+        .await
+        .unwrap();
+    let _sent = match is_in_crowd {
+        true => Err(crowd.call(ON, 1, body)),
+        false => Ok(client.send(body, drop)),
+    };
+    let start = Instant::now();
+    for now in 1..ms {
+        tokio::time::sleep_until(start + Duration::from_millis(now.into())).await;
+        servers.iter_mut().for_each(|it| it.serve(now));
+        if !stall.contains(&now) {
+            crowd.turn();
+        }
+    }
+    servers.map(|it| it.seen)
+}
+
+fn without_times(seen: [Vec<(Ms, Seen)>; 2], most: usize) -> [Vec<Seen>; 2] {
+    seen.map(|it| it.into_iter().take(most).map(|it| it.1).collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_trouble_a_phone_in_the_crowd_sends_what_the_shipped_client_does() {
+    // Pauses are drawn at random, so each case is followed only as far as they cannot reorder it.
+    for (name, manners, most) in [
+        ("held", [HOLDS, HOLDS], 5),
+        ("not answered", [SILENT, SILENT], 1),
+        ("the first is dead", [SILENT, HOLDS], 3),
+        ("the second is dead", [HOLDS, SILENT], 3),
+        ("refused", [BUSY, BUSY], 8),
+        ("sent to a session", [WANTS_A_SESSION, WANTS_A_SESSION], 3),
+    ] {
+        let real = play(manners, false, 2500, 0..0).await;
+        let crowds = play(manners, true, 2500, 0..0).await;
+        let first =
+            |seen: &[Vec<(Ms, Seen)>; 2]| seen.iter().flatten().map(|it| it.0).min().unwrap();
+        assert!(first(&real).abs_diff(first(&crowds)) <= 3, "{name}");
+        let all = format!("{name}:\n{real:?}\n{crowds:?}");
+        eprintln!("{all}");
+        let (real, crowds) = (without_times(real, most), without_times(crowds, most));
+        assert!(real.iter().any(|it| it.len() == most), "{all}");
+        assert_eq!(real, crowds, "{all}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stall_of_its_thread_is_not_taken_for_the_gateways_silence() {
+    let calm = play([HOLDS, HOLDS], true, 200, 0..0).await;
+    let stalled = play([HOLDS, HOLDS], true, 3150, 35..3035).await;
+    assert_eq!(
+        without_times(stalled, usize::MAX),
+        without_times(calm, usize::MAX)
+    );
+}
