@@ -62,7 +62,7 @@ pub struct Options {
     /// A cold phone makes each extra read with a new client of its own, and not on a shared connection.
     #[arg(long)]
     cold_reads: bool,
-    /// The generator's threads wake at most once in this time. More makes them cheaper, and adds to the waits that they measure.
+    /// The generator's threads wake at most once in this time, and the bulk's in twice this. More makes them cheaper, and adds to the waits that they measure.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(Ms).range(..=20))]
     pace_ms: Ms,
     /// The cluster will meet faults that the workload does not list.
@@ -225,7 +225,7 @@ impl Generator {
         // The real wallets may run on any core, and some have no bulk on them.
         let cores = Cores::all_but(world.placement.sample_shards as usize)?;
         let threads = world.placement.bulk_threads as usize;
-        let crew = Crew::start(jobs, threads, options.pace_ms, cores.as_ref())?;
+        let crew = Crew::start(jobs, threads, 2 * options.pace_ms, cores.as_ref())?;
         let mut pids = Vec::new();
         for connected in connecting {
             pids.extend(connected.await.context("a shard has crashed")??);

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use prost::Message;
 use rustix::process::{Resource, getrlimit};
-use tally_api::{Call, ReplyBody, Request, pb};
+use tally_api::{Call, ReplyBody, Request, datagram::unix_time, pb};
 use tally_client::{Gateways, Patience, Traffic};
 use tally_wallet_machine::Wallet;
 
@@ -205,10 +205,10 @@ impl Shard<'_> {
             id: asker.ticket,
             body: Some(request.into()),
         };
-        let call = call.encode_to_vec().into();
+        let (call, unix_ms) = (call.encode_to_vec().into(), unix_time().as_millis() as u64);
         own.phones.send(
             self.world.placement.of(owner).1,
-            PhoneCommand::Call { on, call },
+            PhoneCommand::Call { on, call, unix_ms },
         );
     }
 

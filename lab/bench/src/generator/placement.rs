@@ -35,7 +35,7 @@ const MAX_LONERS: usize = 32;
 /// A thread of the bulk carries this many times the payments of one with real wallets.
 const BULK_GAIN: f64 = 3.0;
 /// A thread that stalls in its work holds up one shard, so the bulk has more of those.
-const SHARDS_A_BULK_THREAD: f64 = 1.5;
+const SHARDS_A_BULK_THREAD: u32 = 2;
 
 /// The phones' shards come first, then the servers', then one for each loner.
 pub(super) struct Placement {
@@ -76,7 +76,7 @@ impl Placement {
             sample_shards = wanted.div_ceil(REAL_ONE_IN).max(1);
             let threads = (f64::from(wanted) / BULK_GAIN).ceil() as u32;
             bulk_threads = threads.min(cores.saturating_sub(sample_shards)).max(2);
-            let shards = (f64::from(bulk_threads) * SHARDS_A_BULK_THREAD) as u32;
+            let shards = bulk_threads * SHARDS_A_BULK_THREAD;
             phone_shards = sample_shards + options.shards.unwrap_or(shards);
         }
 

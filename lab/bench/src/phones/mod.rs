@@ -49,8 +49,12 @@ pub(crate) struct Connection {
 pub(crate) enum PhoneCommand {
     /// The first order. `network` is `client.json`.
     Join { network: String, block_udp: bool },
-    /// Makes the client if there is none. `call` is a protobuf `Call`.
-    Call { on: Connection, call: Bytes },
+    /// Makes the client if there is none. `call` is a protobuf `Call`, and `unix_ms` when it was made.
+    Call {
+        on: Connection,
+        call: Bytes,
+        unix_ms: u64,
+    },
     /// Withdraws the call with this id.
     Cancel { on: Connection, id: u64 },
     /// The app has come to the front.
@@ -63,7 +67,7 @@ pub(crate) enum PhoneCommand {
 pub(crate) enum News {
     /// A protobuf `Reply`.
     Reply(Bytes),
-    /// A timer of the process was this late.
+    /// A timer or an order of the process was this late.
     Late(Ms),
     /// What its clients have sent since it last said.
     Sent { calls: u32, handshakes: u32 },

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use foldhash::HashMap;
 use futures::StreamExt;
 use prost::Message;
-use tally_api::pb;
+use tally_api::{datagram::unix_time, pb};
 use tally_client::{Client, Gateways, Learned, Sent, Traffic};
 use tally_node::ClientFile;
 use tokio::{
@@ -27,6 +27,8 @@ const LATENESS_PROBE: Duration = Duration::from_millis(10);
 
 /// Returns when the standard input ends.
 pub async fn run(pace_ms: Ms) -> Result<()> {
+    // Or among thousands of phones' timers it would take only a few orders in each round, and never catch up.
+    let obey = async || tokio::task::coop::unconstrained(obey()).await;
     crate::setup::on_paced_thread("phones".to_owned(), pace_ms, obey)?.await?
 }
 
@@ -63,7 +65,11 @@ async fn obey() -> Result<()> {
                         .for_each(|(_, call)| call.cancel());
                 }
             }
-            PhoneCommand::Call { on, call } => {
+            PhoneCommand::Call { on, call, unix_ms } => {
+                let waited = unix_time().saturating_sub(Duration::from_millis(unix_ms));
+                if waited > LATENESS_PROBE {
+                    news.tell(News::Late(waited.as_millis() as Ms));
+                }
                 let (client, calls) = match open.entry(on) {
                     Entry::Occupied(it) => it.into_mut(),
                     Entry::Vacant(place) => {

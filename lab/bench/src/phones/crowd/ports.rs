@@ -4,7 +4,7 @@ use std::{io, mem};
 
 use anyhow::Result;
 use rustix::{
-    io::Errno,
+    io::{Errno, read},
     net::{SendFlags, send, sockopt::set_socket_recv_buffer_size},
 };
 use tally_api::datagram::{MAX_PACKET_BYTES, Packet};
@@ -72,20 +72,22 @@ impl Ports {
     pub fn receive(&mut self, mut take: impl FnMut(Arrival)) {
         let mut space = [0; MAX_PACKET_BYTES];
         for (socket, unanswered) in &mut self.sockets {
-            let mut read = || {
-                let read = || Ok(rustix::io::read(&*socket, &mut space)?);
-                let length = socket.try_io(Interest::READABLE | Interest::ERROR, read)?;
-                if let Some(Packet { call: number, .. }) = Packet::decode(&space[..length]) {
-                    let packet = Some(&space[..length]);
-                    take(Arrival { number, packet });
-                }
-                io::Result::Ok(())
-            };
-            loop {
-                match read() {
-                    Ok(()) => unanswered.clear(),
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                    Err(_) => self.refused.append(unanswered),
+            // The runtime takes one interest at a time.
+            for interest in [Interest::READABLE, Interest::ERROR] {
+                loop {
+                    match socket.try_io(interest, || Ok(read(&*socket, &mut space)?)) {
+                        Ok(length) => {
+                            unanswered.clear();
+                            let packet = Some(&space[..length]);
+                            if let Some(Packet { call: number, .. }) =
+                                Packet::decode(&space[..length])
+                            {
+                                take(Arrival { number, packet });
+                            }
+                        }
+                        Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                        Err(_) => self.refused.append(unanswered),
+                    }
                 }
             }
         }

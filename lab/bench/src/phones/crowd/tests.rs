@@ -149,10 +149,10 @@ async fn play(
     let mut crowd = Crowd::start(&gateways, visited, Patience::PHONE, false)
         .await
         .unwrap();
-    let _sent = match is_in_crowd {
-        true => Err(crowd.call(ON, 1, body)),
-        false => Ok(client.send(body, drop)),
-    };
+    match is_in_crowd {
+        true => crowd.call(ON, 1, body),
+        false => _ = client.send(body, drop),
+    }
     let start = Instant::now();
     for now in 1..ms {
         tokio::time::sleep_until(start + Duration::from_millis(now.into())).await;
@@ -190,6 +190,25 @@ async fn in_trouble_a_phone_in_the_crowd_sends_what_the_shipped_client_does() {
         assert!(real.iter().any(|it| it.len() == most), "{all}");
         assert_eq!(real, crowds, "{all}");
     }
+}
+
+#[tokio::test]
+async fn every_call_on_a_shared_port_hears_that_its_gateways_port_is_closed() {
+    let gateway = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = gateway.local_addr().unwrap().to_string();
+    let (mut ports, mut refused) = (Ports::open(vec![&address]).await.unwrap(), Vec::new());
+    drop(gateway);
+    for number in 0..50 {
+        let port = ports.next_to(0);
+        ports.send(port, number, &Packet::probe(number, 0));
+    }
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while refused.len() < 50 && Instant::now() < deadline {
+        tokio::task::yield_now().await;
+        ports.receive(|it| refused.extend(it.packet.is_none().then_some(it.number)));
+    }
+    refused.sort_unstable();
+    assert_eq!(refused, Vec::from_iter(0..50));
 }
 
 #[tokio::test(start_paused = true)]
