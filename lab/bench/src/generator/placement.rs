@@ -32,8 +32,9 @@ const PHONE_SHARDS_A_SERVER_SHARD: u32 = 3;
 /// Unsealing and claiming this many notes at once takes a wallet about 50 ms.
 const HELD_NOTES_OF_A_LONER: f64 = 500.0;
 const MAX_LONERS: usize = 32;
-/// A thread of the bulk carries this many times the payments of one with real wallets.
-const BULK_GAIN: f64 = 3.0;
+/// A thread of the bulk is given this many times the payments of one with real wallets, if the servers
+/// may be on the same machine. A part has its machine to itself, and its packets cost it more.
+const BULK_GAIN: u32 = 2;
 /// A thread that stalls in its work holds up one shard, so the bulk has more of those.
 const SHARDS_A_BULK_THREAD: u32 = 2;
 
@@ -74,7 +75,7 @@ impl Placement {
         if options.bulk {
             let wanted = (wanted + for_rush).max(for_outage);
             sample_shards = wanted.div_ceil(REAL_ONE_IN).max(1);
-            let threads = (f64::from(wanted) / BULK_GAIN).ceil() as u32;
+            let threads = wanted.div_ceil(if part.of == 1 { BULK_GAIN } else { 1 });
             bulk_threads = threads.min(cores.saturating_sub(sample_shards)).max(2);
             let shards = bulk_threads * SHARDS_A_BULK_THREAD;
             phone_shards = sample_shards + options.shards.unwrap_or(shards);

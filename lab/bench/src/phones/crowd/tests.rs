@@ -173,9 +173,9 @@ async fn in_trouble_a_phone_in_the_crowd_sends_what_the_shipped_client_does() {
     // Pauses are drawn at random, so each case is followed only as far as they cannot reorder it.
     for (name, manners, most) in [
         ("held", [HOLDS, HOLDS], 5),
-        ("not answered", [SILENT, SILENT], 1),
-        ("the first is dead", [SILENT, HOLDS], 3),
-        ("the second is dead", [HOLDS, SILENT], 3),
+        ("not answered", [SILENT, SILENT], 3),
+        ("the other is dead", [SILENT, HOLDS], 3),
+        ("its own is dead", [HOLDS, SILENT], 3),
         ("refused", [BUSY, BUSY], 8),
         ("sent to a session", [WANTS_A_SESSION, WANTS_A_SESSION], 3),
     ] {
@@ -185,7 +185,6 @@ async fn in_trouble_a_phone_in_the_crowd_sends_what_the_shipped_client_does() {
             |seen: &[Vec<(Ms, Seen)>; 2]| seen.iter().flatten().map(|it| it.0).min().unwrap();
         assert!(first(&real).abs_diff(first(&crowds)) <= 3, "{name}");
         let all = format!("{name}:\n{real:?}\n{crowds:?}");
-        eprintln!("{all}");
         let (real, crowds) = (without_times(real, most), without_times(crowds, most));
         assert!(real.iter().any(|it| it.len() == most), "{all}");
         assert_eq!(real, crowds, "{all}");
