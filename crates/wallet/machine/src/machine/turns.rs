@@ -4,7 +4,7 @@
 //!   device has lost to it, it makes way until that one has committed.
 //! - Of two that watch, the one that sees the other claim stands by, until notes are left waiting.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, mem, ops::RangeInclusive, time::Duration};
 
 use tally_api::{Call, LostRace};
 use tally_kernel::{AccountState, Salt};
@@ -29,6 +29,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(125);
 const SHORTEST_PAUSE: Duration = PROOF.saturating_mul(4);
 /// Enough for the slowest link. A note that its sender can take back sooner is claimed regardless.
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(15);
+/// For a device that waits for a person or a slow signer. A pause ends when the other device commits, so
+/// only one that never does costs all of it.
+const SIGNERS_PAUSE: RangeInclusive<Duration> = Duration::from_secs(60)..=Duration::from_secs(300);
 /// A device that has lost once may have left since. It holds up another for no longer at a time.
 const PAUSE_ON_TRUST: Duration = Duration::from_secs(2);
 /// A minute of transactions, at one in each block.
@@ -50,8 +53,17 @@ struct Pause {
     nonce: u64,
     length: Duration,
     from: Time,
-    /// Until the other device has shown that it is still there, this one may take a turn at this time.
-    next_turn: Option<Time>,
+    /// When this device may take a turn, with work that is not stopped.
+    next_turn: Time,
+    /// What has beaten the other device after that had shown that it is still there. Work of up to that priority is stopped.
+    stops: Option<Priority>,
+}
+
+/// What a transaction is for. Claims make way sooner, since nobody waits for one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    Claim,
+    Order,
 }
 
 /// A state that the account has had, or that a dropped attempt of this device would have given it.
@@ -60,6 +72,7 @@ struct KnownState {
     nonce: u64,
     salt: Salt,
     at: Time,
+    priority: Priority,
 }
 
 #[derive(Clone, Default)]
@@ -89,13 +102,18 @@ pub(super) struct Turns {
 }
 
 impl Turns {
-    pub fn remember(&mut self, state: &AccountState, at: Time) {
+    pub fn remember(&mut self, state: &AccountState, at: Time, priority: Priority) {
         if self.known.len() == REMEMBERED {
             let oldest = self.known.pop_front().expect("it is full");
             self.answered_through = self.answered_through.max(oldest.nonce);
         }
         let (nonce, salt) = (state.nonce, state.salt);
-        self.known.push_back(KnownState { nonce, salt, at });
+        self.known.push_back(KnownState {
+            nonce,
+            salt,
+            at,
+            priority,
+        });
     }
 
     /// The chain has lost blocks, so nonces will be used again.
@@ -149,13 +167,13 @@ impl Wallet {
 
 impl Step<'_> {
     /// A transaction has just brought the account to its present state. Its notes are still held.
-    pub fn note_turn(&mut self, is_own: bool) {
+    pub fn note_turn(&mut self, is_own: bool, priority: Priority) {
         let turn = &mut self.work.turn;
         let state = self.core.progress.state.expect("it has just been set");
-        turn.remember(&state, self.now);
+        turn.remember(&state, self.now, priority);
         if is_own {
             // What could not wait for its turn does not use it up.
-            let next_turn = turn.pause.as_mut().and_then(|it| it.next_turn.as_mut());
+            let next_turn = turn.pause.as_mut().map(|it| &mut it.next_turn);
             if let Some(next_turn) = next_turn.filter(|at| **at <= self.now) {
                 *next_turn = self.now + PAUSE_ON_TRUST;
             }
@@ -189,8 +207,10 @@ impl Step<'_> {
 
     /// Call it once the receipt that `races` came with has been settled.
     pub fn make_way_for(&mut self, races: &[LostRace]) {
+        let rules = self.core.progress.rules.as_ref();
+        let may_be_a_veto = rules.is_some_and(|it| it.counters.recovery.is_some());
         for race in races {
-            let Some(won_at) = self.won_against_another_device(race) else {
+            let Some((won_at, winner)) = self.won_against_another_device(race) else {
                 continue;
             };
             // The loser's view of the account was about that old when its try arrived.
@@ -200,22 +220,31 @@ impl Step<'_> {
             if self.now > turn.keeps_until + LONGEST_PAUSE {
                 turn.too_short = Duration::ZERO;
             }
-            let length = length.max(2 * turn.too_short).min(LONGEST_PAUSE);
             let from = self.now.max(turn.keeps_until);
             let is_back = (turn.awaited)
                 .is_some_and(|(nonce, until)| race.nonce >= nonce && self.now <= until);
+            // No link explains such a loser. And a veto is worth more than the claims that wait for it.
+            let length = match is_back && (2 * turn.too_short > LONGEST_PAUSE || may_be_a_veto) {
+                true => (2 * turn.too_short).clamp(*SIGNERS_PAUSE.start(), *SIGNERS_PAUSE.end()),
+                false => length.max(2 * turn.too_short).min(LONGEST_PAUSE),
+            };
             turn.awaited = Some((self.core.nonce(), from + length + LONGEST_PAUSE));
             turn.pause = Some(Pause {
                 nonce: race.nonce,
                 length,
                 from,
-                next_turn: (!is_back).then_some(from + PAUSE_ON_TRUST),
+                next_turn: from + PAUSE_ON_TRUST,
+                stops: is_back.then_some(if may_be_a_veto {
+                    Priority::Order
+                } else {
+                    winner
+                }),
             });
         }
     }
 
-    /// When this device won that race, if it is news and the loser holds the account's keys.
-    fn won_against_another_device(&self, race: &LostRace) -> Option<Time> {
+    /// When this device won that race, and with what, if it is news and the loser holds the account's keys.
+    fn won_against_another_device(&self, race: &LostRace) -> Option<(Time, Priority)> {
         let (turn, keys) = (&self.work.turn, &self.core.keys);
         if !(turn.answered_through + 1..=self.core.nonce()).contains(&race.nonce) {
             return None;
@@ -223,7 +252,10 @@ impl Step<'_> {
         let (record_nonce, sealed) = race.record_start.split_first_chunk()?;
         let envelope = Envelope::new(keys, self.core.progress.generation, *record_nonce);
         let known = || turn.known.iter().filter(|it| it.nonce == race.nonce);
-        let (won_at, salt) = (known().map(|it| it.at).max()?, envelope.salt());
+        let (won, salt) = (
+            known().map(|it| (it.at, it.priority)).max()?,
+            envelope.salt(),
+        );
         // A record of 0.4.0 has no check in its nonce. Only its balance shows who wrote it, and a
         // sealed balance of 0 is the stream that the cipher has added to that.
         let fits_commitment = || {
@@ -239,11 +271,11 @@ impl Step<'_> {
         };
         let is_owners =
             envelope.writer(keys, race.nonce) == Writer::Current || fits_commitment() == Some(true);
-        (is_owners && known().all(|it| it.salt != salt)).then_some(won_at)
+        (is_owners && known().all(|it| it.salt != salt)).then_some(won)
     }
 
-    /// Until when this device makes way for another, if it does now.
-    pub fn makes_way_until(&mut self) -> Option<Time> {
+    /// Until when work of that priority makes way for another device, if it does now.
+    pub fn makes_way_until(&mut self, priority: Priority) -> Option<Time> {
         let pause = self.work.turn.pause.filter(|it| it.from <= self.now)?;
         let until = pause.from + pause.length;
         if self.has_reached(until) {
@@ -251,7 +283,7 @@ impl Step<'_> {
             self.work.turn.too_short = pause.length;
             return None;
         }
-        if pause.next_turn.is_some_and(|at| self.has_reached(at)) {
+        if pause.stops < Some(priority) && self.has_reached(pause.next_turn) {
             return None;
         }
         self.work.turn.paused_since.get_or_insert(self.now);
