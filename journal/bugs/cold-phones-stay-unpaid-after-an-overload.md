@@ -24,7 +24,9 @@ to a thread that is late with them too. Each such process tips or not by itself,
 Real phones share no thread, so they do not have this. What phones remember is not the cause: the first row shares as much, and recovers.
 
 **Fix.** A phone now checks a gateway that has been silent for a second five times a second, in place of 40, and has one timer for all its links. The generator's queue is the generator's to mend.
-@@FIX@@
+With those changes and [fewer packets](../frugal-phones.md), the second row left no tap unpaid, and was calm 31 s after the pauses. We did not measure them apart.
+
+**Test.** `a_phone_that_hears_nothing_wakes_less_often_than_one_link_is_checked` in [frugal.rs](../../crates/net/client/tests/virtual_time/frugal.rs).
 
 **Wrong guesses.** We first starved the whole generator. Its wallets' threads then fell behind before the phones did, and there was hardly a handshake.
 A rush against the narrow phones' process alone, with well gateways, was calm again within 5 s. It takes silence to tip it.

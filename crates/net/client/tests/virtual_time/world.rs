@@ -100,6 +100,7 @@ pub struct Tap {
     /// Both ways.
     pub datagrams: u32,
     pub dials: u32,
+    pub timeouts: u32,
     /// The gateways that had to prove it.
     pub provers: BTreeSet<usize>,
     committed_at: Option<Duration>,
@@ -194,6 +195,7 @@ impl World {
             wait: None,
             datagrams: 0,
             dials: 0,
+            timeouts: 0,
             provers: BTreeSet::new(),
             committed_at: None,
         });
@@ -276,6 +278,7 @@ impl World {
             && let Some(due) = app.machine.poll_timeout()
             && app.timer.replace(due) != Some(due)
         {
+            self.taps[tap].timeouts += 1;
             self.at(due, move |world| {
                 world.input(tap, |app, now| {
                     app.timer.take_if(|it| *it <= now);
