@@ -123,5 +123,7 @@ fn a_full_pool_keeps_few_voids_and_gives_the_rest_a_pause_that_follows_the_overl
     (0..5000).for_each(|number| pool.ask(payment(number)));
     assert!(pool.refusal_of(void(200)).retry_after < secs(1));
     pool.run(secs(90));
-    assert!((secs(36)..=secs(45)).contains(&pool.refusal_of(void(200)).retry_after));
+    assert!((secs(18)..=secs(23)).contains(&pool.refusal_of(void(200)).retry_after));
+    let pauses = (1000..4000).map(|number| pool.refusal_of(void(number)).retry_after);
+    assert_eq!(pauses.max(), Some(secs(45)));
 }

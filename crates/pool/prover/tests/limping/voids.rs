@@ -38,28 +38,29 @@ fn twenty_seconds_of_voids_delay_no_payment_and_are_proved_within_a_minute() {
 }
 
 #[test]
-fn voids_get_no_proof_while_payments_fill_the_pool_and_every_spare_one_after() {
+fn voids_get_no_proof_while_payments_fill_the_pool_and_all_are_proved_after() {
     let mut world = busy(150);
     send_voids(&mut world, POOL);
     world.run(secs(70));
     assert_eq!(world.voids_proved.len(), 0);
-    // The payments of 37 s are still queued.
+    // The payments of 37 s are still queued, and the voids come back after a pause of up to 30 s.
     world.rate = 0;
-    world.run(secs(40));
+    world.run(secs(37 + 30));
     assert_eq!(world.voids_proved.len() as u32, POOL);
 }
 
 #[test]
 fn a_void_on_which_a_payment_is_built_waits_as_that_payment() {
-    let mut world = busy(50);
-    send_voids(&mut world, 10 * POOL);
-    world.run(secs(1));
-    let payer = world.waits.len() as u64 + u64::from(POOL);
+    let mut world = busy(120);
+    let payer = world.waits.len() as u64 + 2 * u64::from(world.rate);
     world.void(payer, 0);
+    world.void(IDLE_ACCOUNTS, 1);
     world.run(secs(2));
-    assert!(!world.voids_proved.contains_key(&payer));
-    world.run(3 * PROOF);
-    assert!(world.voids_proved.contains_key(&payer));
+    assert!(world.voids_proved.is_empty());
+    world.run(secs(2));
+    let (sent, wait) = world.waits[payer as usize];
+    assert!(world.voids_proved[&payer] <= sent + wait.unwrap() + PROOF);
+    assert_eq!(world.voids_proved.len(), 1);
 }
 
 #[test]

@@ -74,6 +74,7 @@ enum Happening {
     Done(Connection, wire::Answer),
     /// A claim is sent, or sent again.
     Claim(u64, Bytes),
+    Void(u64, Bytes),
 }
 
 struct Host {
@@ -104,6 +105,7 @@ pub struct World {
     pub claims_refused: usize,
     /// When each account's void was proved.
     pub voids_proved: BTreeMap<u64, Time>,
+    void_nonces: BTreeMap<u64, u64>,
     /// When a gateway left a dispatcher.
     pub resets: Vec<Time>,
     /// Whether a job may be refused for want of room.
@@ -211,6 +213,7 @@ impl World {
             claims_proved: Vec::new(),
             claims_refused: 0,
             voids_proved: BTreeMap::new(),
+            void_nonces: BTreeMap::new(),
             resets: Vec::new(),
             may_shed: false,
             patience: None,
@@ -427,11 +430,19 @@ impl World {
     }
 
     /// A payment's account has the payment's number, and its nonce is 1.
+    /// A void comes back when a refusal says.
     pub fn void(&mut self, account: u64, nonce: u64) {
+        self.void_nonces.insert(account, nonce);
+        self.send_void(account, Bytes::new());
+    }
+
+    fn send_void(&mut self, account: u64, ticket: Bytes) {
+        let nonce = self.void_nonces[&account];
         let mut fields = opening_fields(account_of(account));
         (fields.nonce, fields.record) = (nonce, vec![0; 100]);
         let job = Job {
             time_left: Duration::from_hours(1),
+            ticket,
             ..self.job(FIRST_VOID + account, &fields)
         };
         self.routers[account as usize % GATEWAYS].handle_command(self.now, Command::Prove(job));
@@ -603,6 +614,7 @@ impl World {
                 self.drain_prover(link.number);
             }
             Happening::Claim(id, ticket) => self.send_job(id, ticket),
+            Happening::Void(account, ticket) => self.send_void(account, ticket),
             Happening::DispatcherStarts(at) => {
                 let host = &mut self.dispatchers[at];
                 host.machine = testing::dispatcher(at as u32, Config::default());
@@ -731,6 +743,11 @@ impl World {
                 }
                 link::Output::Event(Event::Proved { job, .. }) if job >= FIRST_VOID => {
                     self.voids_proved.insert(job - FIRST_VOID, self.now);
+                }
+                link::Output::Event(Event::Refused { job, refusal }) if job >= FIRST_VOID => {
+                    assert_eq!(refusal.cause, link::Cause::Full);
+                    let again = Happening::Void(job - FIRST_VOID, refusal.ticket);
+                    self.plan(self.now + refusal.retry_after, again);
                 }
                 link::Output::Event(Event::Proved { job, .. }) if job >= FIRST_CLAIM => {
                     self.claims_proved.push(self.now)

@@ -21,22 +21,30 @@ const LONGEST_VOID_PAUSE: Duration = Duration::from_secs(45);
 const NEW_FOR: Duration = HICCUP.saturating_mul(5);
 
 impl Dispatcher {
-    /// The pause for a job that finds no free slot, if it is not to queue. A hiccup looks just like the
-    /// start of a surge, so an overload is trusted to last only as long again as it has.
+    /// The pause for a job that finds no free slot, if it is not to queue.
     pub(super) fn pause_for(&mut self, now: Time, request: &Request) -> Option<Duration> {
         match request.applicant.class {
             _ if request.held => None,
             Class::Payment => self.pause_for_payment(now, request),
             Class::Claim | Class::BulkClaim => None,
-            Class::Void => {
-                let room = QUEUE_FOR_VOIDS.as_secs_f64() * self.capacity();
-                let is_full = self.slots() > 0 && self.queue.counts().total() as f64 > room;
-                is_full.then(|| now.saturating_sub(self.last_idle).min(LONGEST_VOID_PAUSE))
-            }
+            Class::Void => self.pause_for_void(now),
         }
     }
 
+    /// Those who were turned away come back in turn, as fast as an empty pool could prove them, so that no
+    /// slot idles. They come less often as the overload lasts.
+    fn pause_for_void(&self, now: Time) -> Option<Duration> {
+        let time_for = |jobs: u64| Duration::from_secs_f64(jobs as f64 / self.capacity());
+        if self.slots() == 0 || time_for(self.queue.counts().total()) <= QUEUE_FOR_VOIDS {
+            return None;
+        }
+        let turn = time_for(self.turned_away.expected(Class::Void));
+        let pause = turn.max(now.saturating_sub(self.last_idle) / 4);
+        Some(pause.min(LONGEST_VOID_PAUSE))
+    }
+
     /// It is judged by the whole queue, whatever its ticket says, so no caller gains by coming back early.
+    /// A hiccup looks just like the start of a surge, so the pause is only as long as the overload has lasted.
     fn pause_for_payment(&mut self, now: Time, request: &Request) -> Option<Duration> {
         let may_be_promised =
             request.moved || request.waited >= NEW_FOR || self.line.keeps_room_for(request.job.key);
