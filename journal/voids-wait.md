@@ -1,5 +1,7 @@
 # Voids wait behind payments
 
+This is the design of 0.5.0 and 0.6.0. Its rule of every other proof [made an overload feed itself](voids-last.md), and is gone.
+
 ## The problem
 
 A default wallet proves a void for each payment that has expired, so that no other device can pay its key. After an outage that outlasts the give-up time,
