@@ -31,7 +31,7 @@ So the order of the queue is the whole gain in receipts. At full size on a quiet
 | Account reads a second then | 3,610 | 535 |
 | Late outcomes | None; 108,000 by the clock | 111,000, by the audit of 0.6.0 |
 
-The two ran side by side, on 16 threads each. [lab/other-wallets](../lab/other-wallets) plays the second column.
+The two ran side by side, on 16 threads each. [lab/other-wallets](../lab/other-wallets) plays the second column. Both were run before refused voids got turns, and before gateways stopped pinging other zones.
 
 The new wallet's own gain is the claims. A wallet of 0.6.0 keeps a refused void in its chain and builds nothing on it, so its claims wait for all the voids ahead.
 The new one makes no void until the pool has room, so its claims go, and take the void along.
