@@ -28,6 +28,14 @@ impl AccountRow {
         }
     }
 
+    /// Says that no open account has this prefix.
+    pub fn unopened(account: [u8; 16]) -> Self {
+        Self {
+            account,
+            ..Self::new(&AccountId([0; 32]), 0, &tally_protocol::EMPTY_COMMITMENT)
+        }
+    }
+
     pub fn nonce(&self) -> u64 {
         u64::from_le_bytes(self.nonce)
     }
