@@ -1,58 +1,98 @@
-//! A block of the feed, checked and indexed, and the answers that are cut from it.
+//! A slice of the feed, checked and indexed, and the answers that are cut from it.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tally_api::{
-    AccountRow, BlockSummary, ReplyBody,
+    AccountRow, ReplyBody,
     pb::{self, outcome_response::Outcome},
 };
 use tally_protocol::{
-    CheckedHeader, DecodeError, HeaderChecker, IntentId, ListTree, NotePath, Output, PublicKey,
-    Receipt, Rejection, Requirements, Tag, encode,
+    CheckedHeader, DecodeError, Hash, HeaderChecker, IntentId, NotePath, Output, PartialTree,
+    PublicKey, Receipt, Rejection, Requirements, Tag, decode, encode,
 };
 
 use crate::jobs::Job;
 
+/// Its block comes first, and its `serial` and `first_rows` take effect after that.
+pub struct Slice {
+    pub(crate) block: Option<Block>,
+    pub(crate) serial: u64,
+    pub(crate) first_rows: Vec<AccountRow>,
+    /// That of the block at which those rows hold.
+    pub(crate) height: u64,
+}
+
+impl Slice {
+    pub fn check(headers: &HeaderChecker, slice: pb::Slice) -> Result<Self, DecodeError> {
+        let block = slice.block.map(|cut| Block::check(headers, cut));
+        Ok(Self {
+            block: block.transpose()?,
+            serial: slice.serial,
+            first_rows: AccountRow::unpack(&slice.first_rows)?.to_vec(),
+            height: slice.height,
+        })
+    }
+
+    pub fn block(&self) -> Option<&Block> {
+        self.block.as_ref()
+    }
+}
+
+/// What a block holds for the gateway's watches.
 pub struct Block {
     pub(crate) header: CheckedHeader,
     /// The signed header's bytes, which every answer at this height shares.
     pub(crate) signed: Bytes,
-    pub(crate) transactions: Arc<ListTree>,
+    pub(crate) transactions: Arc<PartialTree>,
+    /// For each accepted transaction: its index in the block, its intent's id and its account's row.
+    pub(crate) indexes: Vec<u32>,
+    pub(crate) accepted: Vec<Hash>,
     pub(crate) changes: Vec<AccountRow>,
     pub(crate) rejected: Vec<(IntentId, Rejection)>,
     pub(crate) revoked: Vec<PublicKey>,
     pub(crate) requirements: Option<Requirements>,
     pub(crate) gateways: Vec<u32>,
     pub(crate) leader: Option<u32>,
-    /// Absent if the feed left them out.
+    /// Until the chain takes them.
     pub(crate) notes: Option<Notes>,
+    /// Their notes were too many, and are left out.
+    pub(crate) overflowed_tags: Vec<Tag>,
 }
 
 impl Block {
-    /// The summary must have its `changes`.
-    pub fn check(headers: &HeaderChecker, summary: BlockSummary) -> Result<Self, DecodeError> {
-        let header = headers.check(summary.header.clone()).map_err(malformed)?;
-        let has_notes = header.note_count == 0 || !summary.notes.is_empty();
-        let notes = has_notes.then(|| Notes::index(&summary)).transpose()?;
-        let transactions = ListTree::new(summary.accepted);
-        if transactions.root() != header.transaction_root
-            || transactions.leaves().len() != summary.changes.len()
-            || (notes.as_ref()).is_some_and(|notes| notes.tree.root() != header.note_root)
-        {
-            return Err(malformed("it does not match its header"));
-        }
+    fn check(headers: &HeaderChecker, cut: pb::Cut) -> Result<Self, DecodeError> {
+        let header = (headers.check(decode("header", &cut.header)?)).map_err(malformed)?;
+        let notes = Notes::check(&header, &cut)?;
+        let (accepted, changes) = (unpack(&cut.accepted, Hash)?, AccountRow::unpack(&cut.changes)?);
+        let transactions = PartialTree::check(
+            &header.transaction_root,
+            header.transaction_count,
+            &cut.indexes,
+            &accepted,
+            &unpack(&cut.proof, Hash)?,
+        );
+        let transactions = (transactions.filter(|_| accepted.len() == changes.len()))
+            .ok_or_else(|| malformed("its transactions do not match its header"))?;
         Ok(Self {
             signed: encode(header.signed()).into(),
             header,
             transactions: Arc::new(transactions),
-            changes: summary.changes,
-            rejected: summary.rejected,
-            revoked: summary.revoked,
-            requirements: summary.requirements,
-            gateways: summary.gateways,
-            leader: summary.leader,
-            notes,
+            accepted,
+            changes: changes.to_vec(),
+            rejected: (!cut.rejected.is_empty())
+                .then(|| decode("rejections", &cut.rejected))
+                .transpose()?
+                .unwrap_or_default(),
+            revoked: unpack(&cut.revoked, PublicKey)?,
+            requirements: (!cut.requirements.is_empty())
+                .then(|| decode("requirements", &cut.requirements))
+                .transpose()?,
+            overflowed_tags: unpack(&cut.overflowed_tags, Tag)?,
+            indexes: cut.indexes,
+            gateways: cut.gateways,
+            leader: cut.leader,
+            notes: Some(notes),
         })
     }
 
@@ -67,47 +107,62 @@ impl Block {
 }
 
 fn malformed(why: impl std::fmt::Display) -> DecodeError {
-    DecodeError::malformed("block summary", why)
+    DecodeError::malformed("slice", why)
 }
 
+fn unpack<const N: usize, T>(bytes: &[u8], item: fn([u8; N]) -> T) -> Result<Vec<T>, DecodeError> {
+    match bytes.as_chunks() {
+        (items, []) => Ok(items.iter().copied().map(item).collect()),
+        _ => Err(malformed("a list ends within an item")),
+    }
+}
+
+/// A block's notes for the watched mailboxes.
 pub(crate) struct Notes {
     bytes: Bytes,
-    starts: Vec<u32>,
-    /// Each note's tag and index, sorted.
-    by_tag: Vec<(u64, u32)>,
+    /// Each note's tag, its index in the block and its start in `bytes`, sorted.
+    by_tag: Vec<(u64, u32, u32)>,
     /// A bit for each tag, by its remainder. Most blocks hold nothing for a mailbox, and this says so
     /// in one look.
     seen: Vec<u64>,
-    tree: ListTree,
+    tree: PartialTree,
 }
 
 impl Notes {
-    fn index(summary: &BlockSummary) -> Result<Self, DecodeError> {
-        let (mut starts, mut by_tag, mut leaves, mut at) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        for (output, index) in summary.outputs().zip(0..) {
-            let output = output?;
-            starts.push(at as u32);
-            by_tag.push((u64::from_le_bytes(output.tag.0), index));
+    fn check(header: &CheckedHeader, cut: &pb::Cut) -> Result<Self, DecodeError> {
+        let (mut by_tag, mut leaves, mut at) = (Vec::new(), Vec::new(), 0);
+        for index in &cut.note_indexes {
+            let output = Output::decode(&cut.notes[at..])?;
+            by_tag.push((u64::from_le_bytes(output.tag.0), *index, at as u32));
             leaves.push(output.commitment);
             at += Output::HEAD_BYTES + output.sealed.len();
         }
+        let tree = PartialTree::check(
+            &header.note_root,
+            header.note_count,
+            &cut.note_indexes,
+            &leaves,
+            &unpack(&cut.note_proof, Hash)?,
+        );
+        let tree = (tree.filter(|_| at == cut.notes.len()))
+            .ok_or_else(|| malformed("its notes do not match its header"))?;
         by_tag.sort_unstable();
         let mut seen = vec![0; (by_tag.len() / 4).next_power_of_two()];
-        for (tag, _) in &by_tag {
+        for (tag, ..) in &by_tag {
             let (word, bit) = place_of(*tag, &seen);
             seen[word] |= bit;
         }
         Ok(Self {
-            bytes: summary.notes.clone(),
-            starts,
+            // A slice of it would keep the whole of the link's buffer.
+            bytes: Bytes::copy_from_slice(&cut.notes),
             by_tag,
             seen,
-            tree: ListTree::new(leaves),
+            tree,
         })
     }
 
     pub fn memory(&self) -> usize {
-        self.bytes.len() + 84 * self.starts.len()
+        self.bytes.len() + size_of_val(&self.by_tag[..]) + self.tree.memory()
     }
 
     /// Each once.
@@ -116,24 +171,24 @@ impl Notes {
         runs.map(|run| Tag(run[0].0.to_le_bytes()))
     }
 
-    /// The indexes of a mailbox's notes, from index `from` on.
-    pub fn find(&self, tag: Tag, from: u32) -> impl Iterator<Item = u32> {
+    /// A mailbox's notes from index `from` on: each one's index, and its start.
+    pub fn find(&self, tag: Tag, from: u32) -> impl Iterator<Item = (u32, u32)> {
         let tag = u64::from_le_bytes(tag.0);
         let (word, bit) = place_of(tag, &self.seen);
         let rest = match self.seen[word] & bit {
             0 => &[],
-            _ => &self.by_tag[self.by_tag.partition_point(|it| *it < (tag, from))..],
+            _ => &self.by_tag[self.by_tag.partition_point(|it| *it < (tag, from, 0))..],
         };
-        (rest.iter()).map_while(move |(found, index)| (*found == tag).then_some(*index))
+        (rest.iter()).map_while(move |it| (it.0 == tag).then_some((it.1, it.2)))
     }
 
-    pub fn note(&self, height: u64, index: u32) -> pb::LedgerNote {
-        let bytes = &self.bytes[self.starts[index as usize] as usize..];
+    pub fn note(&self, height: u64, (index, start): (u32, u32)) -> pb::LedgerNote {
+        let bytes = &self.bytes[start as usize..];
         let output = Output::decode(bytes).expect("it was decoded when it was indexed");
         let path = NotePath {
             height,
             index,
-            path: self.tree.path(index as usize),
+            path: self.tree.path(index),
         };
         pb::LedgerNote {
             commitment: self.bytes.slice_ref(&bytes[..32]),
@@ -152,7 +207,7 @@ fn place_of(tag: u64, seen: &[u64]) -> (usize, u64) {
 pub struct Receipts<C> {
     pub height: u64,
     signed: Bytes,
-    transactions: Arc<ListTree>,
+    transactions: Arc<PartialTree>,
     distance: Duration,
     /// Each with its transaction's index.
     pub(crate) callers: Vec<(u32, C)>,
@@ -192,7 +247,7 @@ impl<C> Receipts<C> {
 
     pub fn into_replies(self) -> impl ExactSizeIterator<Item = (C, ReplyBody)> {
         self.callers.into_iter().map(move |(index, caller)| {
-            let path = self.transactions.path(index as usize);
+            let path = self.transactions.path(index);
             let receipt = Receipt::encode_with(&self.signed, index, &path);
             let response = pb::OutcomeResponse {
                 height: self.height,

@@ -1,4 +1,4 @@
-//! What the gateway knows of the chain: its last blocks, its accounts and its revoked keys.
+//! What the gateway knows of the chain: its last blocks, the live accounts and mailboxes, and the revoked keys.
 
 use std::{
     collections::VecDeque,
@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use tally_api::{BlockPathAnswer, pb};
 use tally_protocol::{
     BlockPath, CheckedHeader, Genesis, LIFETIME_BLOCKS, PublicKey, RecentChain, Reference,
@@ -14,7 +14,7 @@ use tally_protocol::{
 };
 
 use crate::{
-    accounts::{Accounts, State},
+    accounts::Accounts,
     block::Notes,
     limits::{BLOCKS_AHEAD, FAR_AHEAD, FRESH_FOR, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
     placed::Placed,
@@ -39,6 +39,8 @@ pub(crate) struct Chain {
     /// Gives recent blocks their paths under the tip, once a replica has supplied a start.
     paths: Option<RecentChain>,
     pub accounts: Accounts,
+    /// Each live tag, with the position from which the blocks have brought all of its notes.
+    mailboxes: HashMap<Tag, u64>,
     pub revoked: HashSet<PublicKey>,
     pub requirements: Requirements,
     /// The one that proofs must name, if any.
@@ -48,7 +50,8 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(now: Instant, header: CheckedHeader, signed: Bytes) -> Self {
         Self {
-            accounts: Accounts::new(header.height),
+            accounts: Accounts::default(),
+            mailboxes: HashMap::default(),
             resumed_with: header.height,
             recent: [(header, None)].into(),
             note_bytes: 0,
@@ -111,7 +114,7 @@ impl Chain {
         }
     }
 
-    /// Call it with each summary, once the chain has its block.
+    /// Call it with each block of the feed, once the chain has its block.
     pub fn require(&mut self, told: Option<Requirements>) {
         if let Some(newer) = told.filter(|it| it.revision >= self.requirements.revision) {
             self.requirements = newer;
@@ -183,13 +186,11 @@ impl Chain {
     /// The tip is past the intent's deadline, and its account has not reached its nonce.
     pub fn has_expired(&self, intent: &Placed) -> bool {
         let (account, nonce) = &intent.slot;
-        // Only a row that a replica sent is evidence, and not the lack of one.
-        let is_short = |state: State| state != State::UNOPENED && state.nonce < *nonce;
         // A replica would first name a note that is spent.
         intent.newest_era.is_none()
             && intent.deadline <= self.tip().clock_ms
             && intent.version() == self.tip().version
-            && self.accounts.get(account).is_some_and(is_short)
+            && (self.accounts.get(account)).is_some_and(|state| state.nonce < *nonce)
     }
 
     /// The intent's deadline is still ahead, and its account has not reached its nonce.
@@ -226,8 +227,33 @@ impl Chain {
         self.recent.back()?.1.as_ref()
     }
 
+    /// The position from which the blocks have brought every note of the mailbox, if it is live.
+    pub fn complete_from(&self, tag: &Tag) -> Option<u64> {
+        self.mailboxes.get(tag).copied()
+    }
+
+    /// Every block after the tip will be complete for it. False if it was live already.
+    pub fn start_mailbox(&mut self, tag: Tag) -> bool {
+        let (is_new, from) = (!self.mailboxes.contains_key(&tag), self.tip().next_position());
+        self.mailboxes.entry(tag).or_insert(from);
+        is_new
+    }
+
+    /// The tip came without this mailbox's notes.
+    pub fn overflow_mailbox(&mut self, tag: Tag) {
+        let next = self.tip().next_position();
+        self.mailboxes.entry(tag).and_modify(|from| *from = next);
+    }
+
+    pub fn end_mailbox(&mut self, tag: &Tag) {
+        self.mailboxes.remove(tag);
+    }
+
     /// A page of a mailbox, if the blocks at hand hold all of it.
     pub fn page(&self, tag: Tag, from: u64, limit: u32) -> Option<pb::NotesResponse> {
+        if from < (self.complete_from(&tag)).unwrap_or(self.tip().next_position()) {
+            return None;
+        }
         let first = (self.recent).partition_point(|(header, _)| header.next_position() <= from);
         if first == 0 && from < self.recent[0].0.first_position {
             return None;
@@ -243,13 +269,13 @@ impl Chain {
                 continue;
             }
             let (notes, had) = (notes.as_ref()?, page.notes.len());
-            for index in notes.find(tag, from.saturating_sub(header.first_position) as u32) {
+            for note in notes.find(tag, from.saturating_sub(header.first_position) as u32) {
                 if page.notes.len() == limit as usize {
-                    page.next_position = header.first_position + u64::from(index);
+                    page.next_position = header.first_position + u64::from(note.0);
                     page.more = true;
                     break;
                 }
-                page.notes.push(notes.note(header.height, index));
+                page.notes.push(notes.note(header.height, note));
             }
             if page.notes.len() > had {
                 page.blocks.push(encode(&self.path_of(header)?).into());

@@ -3,7 +3,7 @@
 //! [`Gateway`] does no I/O and reads no clock. Its owner calls the `handle_*` methods, then
 //! [`Gateway::poll_output`] until it is empty, and comes back by [`Gateway::poll_timeout`]. The same
 //! inputs give the same outputs. Work that needs no state is left to the owner's other cores:
-//! [`Decoded::new`], [`Block::check`], [`Verification::run`] and [`Receipts::into_replies`].
+//! [`Decoded::new`], [`Slice::check`], [`Verification::run`] and [`Receipts::into_replies`].
 
 mod accounts;
 mod backlog;
@@ -27,8 +27,9 @@ mod relayed;
 mod replicas;
 mod shares;
 mod types;
+mod watches;
 
-pub use block::{Block, Receipts, Waits};
+pub use block::{Block, Receipts, Slice, Waits};
 pub use fitness::{Trouble, Unfit};
 pub use gateway::Gateway;
 pub use jobs::{JournalWrite, Obstacle, Verdicts, Verification};

@@ -134,6 +134,8 @@ pub const DORMANT_BYTES: usize = JOB_BYTES;
 pub const DORMANT_OVERHEAD_BYTES: usize = 320;
 /// A hold that no block has ended is looked at this often, to free its memory if it is over.
 pub const HOLD_REVIEW_PERIOD: Duration = RESTART;
+/// A block ends a hold or a dormant job, so each look at one has its account watched past the next.
+pub const HOLD_WATCH: Duration = part(HOLD_REVIEW_PERIOD, 3, 2);
 /// Of all dormant jobs, so many are looked at after a block: more than one gateway's part of it.
 pub const DORMANT_SWEPT: usize = 16 << 10;
 /// Copies on their way to one peer: 100 MB/s to another zone.
@@ -161,8 +163,6 @@ pub const LARGE_JOB_BYTES: usize = 64 << 10;
 pub const KEPT_BYTES_PER_SECOND: f64 = 8e6;
 /// However short the credit is, a large one whose turn has come goes this long after the last.
 pub const LONGEST_LARGE_WAIT: Duration = part(HICCUP, 2, 1);
-/// A block of more transactions is shared among the cores, since every gateway reads all of it.
-pub const ROWS_ON_ONE_CORE: usize = 32 << 10;
 /// Receipts are handed out in groups of this many, which can go to different cores.
 pub const RECEIPT_GROUP: usize = 2048;
 /// With work waiting and no word for this long, another replica is tried. One that answers and
@@ -222,8 +222,21 @@ pub const FEWEST_ASKED: usize = 1 << 10;
 /// Blocks whose headers and notes are kept: a reference's lifetime, and a slow phone's round trip.
 pub const RECENT_BLOCKS: usize = tally_protocol::LIFETIME_BLOCKS as usize + 4;
 pub const RECENT_NOTE_BYTES: usize = 128 << 20;
-/// The feed carries notes until nobody has listened for this long.
-pub const NOTES_LINGER: Duration = part(SLOWEST_ROUND_TRIP, 10, 1);
+
+// Watches.
+
+/// A watch outlasts its last user by this long: a wait in a lane, or a slow phone's way to its next call.
+pub const WATCH_LINGER: Duration = RESTART;
+/// Watches of each kind that no job or listener uses: 30,000 shed payments a second, in about 150 MB.
+pub const IDLE_WATCHES: usize = 1 << 20;
+/// Keys are gathered for this long after an interest, since each costs a packet both ways.
+pub const INTEREST_SPACING: Duration = part(PROOF, 1, 50);
+/// A replica looks so many accounts up in a few milliseconds, for which a block may wait.
+pub const KEYS_IN_INTEREST: usize = 8 << 10;
+/// A call waits so long for its account's row, which outlasts a round trip to another region.
+pub const ROW_WAIT: Duration = part(tally_timing::REGION_ROUND_TRIP, 2, 1);
+/// Moves that only spread the feeds evenly name at most 10,000 watches a second.
+pub const MOVING_A_WATCH: Duration = Duration::from_micros(100);
 
 // What a client gets for nothing, each as the time that it takes to earn one back.
 

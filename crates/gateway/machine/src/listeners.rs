@@ -1,4 +1,7 @@
 //! Mailboxes that wallets are waiting on, matched against each block of the feed.
+//!
+//! A parked listener has its tag watched. While that is live, the mailbox has no note from the
+//! listener's `from` to the tip, unless it `is_owed` one. Until then, it has none before `from`.
 
 use std::{ops::Range, time::Instant};
 
@@ -11,11 +14,12 @@ use tally_protocol::Tag;
 
 use crate::{
     Caller, Client,
+    block::Notes,
     budget::Budget,
     chain::Chain,
     limits::{
         BLOCKS_AHEAD, FEWEST_ASKED, LISTENERS, LISTENERS_SWEPT, NOTE_BURST, NOTE_COST,
-        NOTES_LINGER, TICKS_TO_ASK_ALL,
+        TICKS_TO_ASK_ALL, WATCH_LINGER,
     },
     outbox::{Asker, Outbox, Purpose},
     shares::Shares,
@@ -39,7 +43,7 @@ struct Parked<C> {
     listener: Listener<C>,
     /// In its tag's list.
     place: u32,
-    /// A block has had a note for it, which is at or after its `from`.
+    /// The mailbox may have a note at or after its `from`.
     is_owed: bool,
 }
 
@@ -53,7 +57,6 @@ pub(crate) struct Listeners<C> {
     work: Budget,
     swept_to: usize,
     asked_to: usize,
-    last_waited: Option<Instant>,
 }
 
 impl<C: Caller> Listeners<C> {
@@ -61,17 +64,12 @@ impl<C: Caller> Listeners<C> {
         self.parked.len()
     }
 
-    /// Notes are most of a feed's bytes, so it carries them only while somebody listens.
-    pub fn need_notes(&self, now: Instant) -> bool {
-        self.last_waited.is_some_and(|at| now < at + NOTES_LINGER)
-    }
-
     /// Answers from the blocks at hand, or waits for the next, or else asks a replica.
     pub fn serve(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>, listener: Listener<C>) {
         let (now, asker) = (out.now, &listener.asker);
         let may_wait = now < listener.until;
         if may_wait {
-            self.last_waited = Some(now);
+            out.watches.tags.try_keep(now, listener.tag, WATCH_LINGER);
         }
         if let Some(chain) = chain.filter(|it| asker.min_height <= it.height() + BLOCKS_AHEAD) {
             let can_answer = chain.can_answer(now, asker.min_height);
@@ -120,7 +118,6 @@ impl<C: Caller> Listeners<C> {
                 // The replica may be ahead of the feed, whose older tip could not vouch for that position.
                 listener.asker.min_height = listener.asker.min_height.max(page.height);
                 listener.from = page.next_position;
-                // A first block comes without its notes, and so wakes everyone.
                 match chain.is_none_or(|it| listener.from >= it.tip().next_position()) {
                     true => self.park(out, listener),
                     false => self.serve(chain, out, listener),
@@ -130,29 +127,45 @@ impl<C: Caller> Listeners<C> {
         }
     }
 
-    /// Wakes those whom the tip may concern. Without its notes, that is everyone.
-    pub fn match_tip(&mut self, chain: &Chain, out: &mut Outbox<C>) {
-        if self.parked.is_empty() {
-            return;
-        }
-        let woken: Vec<u32> = match chain.tip_notes() {
-            Some(notes) => {
-                let mut woken = Vec::new();
-                for list in notes.tags().filter_map(|tag| self.by_tag.get(&tag)) {
-                    woken.extend(list.iter().take(WOKEN_AT_ONCE));
-                    for key in list {
-                        let it = &mut self.parked[*key as usize];
-                        if !std::mem::replace(&mut it.is_owed, true) {
-                            it.listener.from = it.listener.from.max(chain.tip().first_position);
-                        }
-                    }
-                }
-                woken
+    /// Wakes those for whom the tip has notes, whether it brought them or left them out.
+    pub fn match_tip(&mut self, chain: &Chain, out: &mut Outbox<C>, overflowed: &[Tag]) {
+        let brought = chain.tip_notes().into_iter().flat_map(Notes::tags);
+        let tags = brought.chain(overflowed.iter().copied());
+        self.wake(chain, out, tags, |it| {
+            if chain.complete_from(&it.tag).is_some() {
+                it.from = it.from.max(chain.tip().first_position);
             }
-            None => self.parked.iter().map(|(key, _)| key as u32).collect(),
-        };
+            true
+        });
+    }
+
+    /// These tags have just become live. Wakes those who may have missed a note before that.
+    pub fn tags_started(&mut self, chain: &Chain, out: &mut Outbox<C>, tags: Vec<Tag>) {
+        let start = chain.tip().next_position();
+        self.wake(chain, out, tags.into_iter(), |it| it.from < start);
+    }
+
+    /// Of these tags' listeners who are owed nothing yet, `is_due` says which now are.
+    fn wake(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        tags: impl Iterator<Item = Tag>,
+        is_due: impl Fn(&mut Listener<C>) -> bool,
+    ) {
+        let mut woken = Vec::new();
+        for list in tags.filter_map(|tag| self.by_tag.get(&tag)) {
+            let most = woken.len() + WOKEN_AT_ONCE;
+            for key in list {
+                let it = &mut self.parked[*key as usize];
+                it.is_owed = it.is_owed || is_due(&mut it.listener);
+                woken.extend((it.is_owed && woken.len() < most).then_some(*key as usize));
+            }
+        }
+        woken.sort_unstable();
+        woken.dedup();
         // All leave first, since one that parks again may take another's key.
-        let woken: Vec<_> = woken.iter().map(|key| self.take(*key as usize)).collect();
+        let woken: Vec<_> = woken.iter().map(|key| self.take(out, *key)).collect();
         for listener in woken {
             if !listener.asker.caller.is_gone() {
                 self.serve(Some(chain), out, listener);
@@ -165,12 +178,11 @@ impl<C: Caller> Listeners<C> {
         if self.parked.is_empty() {
             return;
         }
-        self.last_waited = Some(out.now);
         let keys = self.parked.capacity();
         let asked = (keys / TICKS_TO_ASK_ALL).clamp(FEWEST_ASKED, LISTENERS_SWEPT);
         for key in advance(&mut self.asked_to, asked, keys) {
             if (self.parked.get(key)).is_some_and(|it| it.listener.asker.caller.is_gone()) {
-                self.take(key);
+                self.take(out, key);
             }
         }
         for key in advance(&mut self.swept_to, LISTENERS_SWEPT, keys) {
@@ -181,16 +193,16 @@ impl<C: Caller> Listeners<C> {
                 continue;
             };
             if self.shares.is_over(&listener.asker.client.holder()) {
-                let Asker { caller, client, .. } = self.take(key).asker;
+                let Asker { caller, client, .. } = self.take(out, key).asker;
                 out.refuse(caller, client, too_many());
             } else if *is_owed {
-                let listener = self.take(key);
+                let listener = self.take(out, key);
                 self.serve(chain, out, listener);
             } else if listener.until <= out.now {
-                let mut listener = self.take(key);
-                listener.from = listener
-                    .from
-                    .max(chain.map_or(0, |it| it.tip().next_position()));
+                let mut listener = self.take(out, key);
+                if let Some(chain) = chain.filter(|it| it.complete_from(&listener.tag).is_some()) {
+                    listener.from = listener.from.max(chain.tip().next_position());
+                }
                 self.serve(chain, out, listener);
             }
         }
@@ -198,6 +210,7 @@ impl<C: Caller> Listeners<C> {
 
     pub fn refuse_all(&mut self, out: &mut Outbox<C>, refusal: &Refusal) {
         for (_, Parked { listener, .. }) in std::mem::take(self).parked {
+            out.watches.tags.release(out.now, listener.tag);
             out.refuse_now(listener.asker.caller, refusal.clone());
         }
     }
@@ -205,7 +218,8 @@ impl<C: Caller> Listeners<C> {
     pub fn refuse_some(&mut self, out: &mut Outbox<C>, refusal: &Refusal, count: usize) {
         let keys: Vec<_> = self.parked.iter().take(count).map(|(key, _)| key).collect();
         for key in keys {
-            out.refuse_now(self.take(key).asker.caller, refusal.clone());
+            let caller = self.take(out, key).asker.caller;
+            out.refuse_now(caller, refusal.clone());
         }
     }
 
@@ -214,6 +228,7 @@ impl<C: Caller> Listeners<C> {
         if !self.shares.try_take(client.holder(), 1) {
             return out.refuse(listener.asker.caller, client, too_many());
         }
+        out.watches.tags.retain(out.now, listener.tag);
         let list = self.by_tag.entry(listener.tag).or_default();
         list.push(self.parked.insert(Parked {
             listener,
@@ -222,7 +237,7 @@ impl<C: Caller> Listeners<C> {
         }) as u32);
     }
 
-    fn take(&mut self, key: usize) -> Listener<C> {
+    fn take(&mut self, out: &mut Outbox<C>, key: usize) -> Listener<C> {
         let Parked {
             listener, place, ..
         } = self.parked.remove(key);
@@ -233,6 +248,7 @@ impl<C: Caller> Listeners<C> {
         } else if list.is_empty() {
             self.by_tag.remove(&listener.tag);
         }
+        out.watches.tags.release(out.now, listener.tag);
         self.shares.give_back(listener.asker.client.holder(), 1);
         listener
     }

@@ -15,6 +15,7 @@ use crate::{
     lost_races::LostRaces,
     reads::{Audience, Reads, too_many_reads},
     relayed::RelayedTip,
+    watches::Watches,
 };
 
 /// A call that is owed an answer.
@@ -31,7 +32,7 @@ pub(crate) enum Purpose<C> {
     RelayToPayer(C, Client),
     /// The part of a mailbox that is older than the blocks at hand.
     Listen(Listener<C>),
-    /// What a job must know before it can go on.
+    /// Whether a job's notes are unspent.
     Job(JobId),
     /// The start of the paths of recent blocks.
     Paths,
@@ -61,6 +62,7 @@ pub(crate) struct Outbox<C> {
     pub outputs: VecDeque<Output<C>>,
     pub commands: Vec<Command>,
     pub reads: Reads<Purpose<C>>,
+    pub watches: Watches,
     pub relayed: RelayedTip,
     pub lost_races: LostRaces,
     pub backlog: Backlog,
@@ -76,6 +78,7 @@ impl<C: Caller> Outbox<C> {
             outputs: VecDeque::new(),
             commands: Vec::new(),
             reads: Reads::default(),
+            watches: Watches::default(),
             relayed: RelayedTip::default(),
             lost_races: LostRaces::default(),
             backlog: Backlog::default(),

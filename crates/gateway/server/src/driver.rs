@@ -4,12 +4,12 @@ use std::{pin::pin, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use futures::future::{Fuse, FusedFuture, FutureExt};
-use tally_api::{AccountRow, Call, ReplyBody, pb, serve::Responder};
+use tally_api::{Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Block, Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, ReadKind, Receipts,
-    RosterAnswer, StreamId, Verdicts,
+    Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, ReadKind, Receipts,
+    RosterAnswer, Slice, StreamId, Verdicts,
     limits::{TICK, WORK_PER_ROUND},
 };
 use tally_node::{NodeFolder, Tls, threads};
@@ -47,10 +47,8 @@ pub(crate) enum Input {
     JournalFailed,
     Read(ReadId, ReplyBody),
     Probe(usize, Probed),
-    Block(Box<Block>, OwnedSemaphorePermit),
+    Slice(StreamId, Box<Slice>, OwnedSemaphorePermit),
     FeedBytes(StreamId),
-    Accounts(StreamId, pb::AccountsPage, OwnedSemaphorePermit),
-    AccountsLoaded(StreamId),
     Grant(StreamId, pb::Grant),
     /// The gateways in node.toml.
     Listed(Vec<pb::RosterEntry>),
@@ -238,21 +236,19 @@ impl Driver {
             Input::JournalFailed => machine.handle_journal_failed(now),
             Input::Read(id, reply) => machine.handle_read(now, id, reply),
             Input::Probe(replica, probed) => machine.handle_probe(now, replica, probed),
-            Input::Block(block, _room) => {
+            Input::Slice(stream, slice, _room) => {
+                let Some(block) = slice.block() else {
+                    return machine.handle_slice(now, stream, *slice);
+                };
                 self.peers.block_came(now, block.header().clock_ms);
                 (block.revoked().iter()).for_each(|key| self.tls.refuse_key(*key));
-                machine.handle_block(now, *block);
+                machine.handle_slice(now, stream, *slice);
                 self.flush();
                 if let Some(mirrors) = self.mirrors.follow(self.machine.registered_mirrors()) {
                     self.machine.set_mirrors(now, &mirrors);
                 }
             }
             Input::FeedBytes(stream) => machine.handle_feed_bytes(now, stream),
-            Input::Accounts(stream, page, _room) => match AccountRow::unpack(&page.rows) {
-                Ok(rows) => machine.handle_accounts(now, stream, page.height, rows),
-                Err(_) => machine.handle_stream_ended(now, stream, None),
-            },
-            Input::AccountsLoaded(stream) => machine.handle_accounts_loaded(stream),
             Input::Grant(stream, grant) => {
                 self.streams.copies.send_to(grant.copy_to);
                 machine.handle_grant(now, stream, &grant);
@@ -341,18 +337,12 @@ impl Driver {
                     ));
                 });
             }
-            Output::Follow {
+            Output::Watch {
                 stream,
                 replica,
-                request,
-            } => self.streams.follow(stream, replica, &self.mirrors, request),
-            Output::LoadAccounts {
-                stream,
-                replica,
-                request,
-            } => self
-                .streams
-                .load_accounts(stream, replica, &self.mirrors, request),
+                opening,
+            } => self.streams.watch(stream, replica, opening),
+            Output::Interest(interest) => self.streams.tell(interest),
             Output::OpenOffers { stream, replica } => self.streams.open_offers(stream, replica),
             Output::Bulletin(peer, bulletin) => self.peers.send(peer, bulletin),
             Output::Offer(offered) => self.streams.offer(offered),

@@ -165,7 +165,8 @@ pub(crate) fn show_figures(it: &Figures) {
     );
     show(
         "gateway_accounts",
-        "Accounts in the gateway's own copy",
+        "Accounts that it watches",
         it.accounts,
     );
+    show("gateway_mailboxes", "Mailboxes that it watches", it.mailboxes);
 }

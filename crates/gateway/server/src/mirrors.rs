@@ -5,11 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use tally_client::Link;
 use tally_gateway_machine::FIRST_MIRROR;
-use tally_node::{NodeFolder, Peer, Tls, threads};
+use tally_node::{NodeFolder, Peer, Tls};
 use tally_protocol::RegisteredNode;
-use tonic::transport::Channel;
-
-use crate::streams::feed_channel;
 
 pub(crate) struct Mirrors {
     tls: Tls,
@@ -24,8 +21,6 @@ pub(crate) struct MirrorLinks {
     pub probes: Link,
     /// By kind.
     pub reads: [Link; 3],
-    pub blocks: Channel,
-    pub accounts: Channel,
 }
 
 impl Mirrors {
@@ -78,12 +73,5 @@ fn dial(tls: &Tls, mirror: Peer, node: &RegisteredNode) -> Result<MirrorLinks> {
     let address = tally_node::join_address(&node.host, node.port.context("it has no port")?);
     let link = || tls.session(mirror, &address);
     let (probes, reads) = (link()?, [link()?, link()?, link()?]);
-    let others = threads::others();
-    let _away_from_home = others.enter();
-    Ok(MirrorLinks {
-        probes,
-        reads,
-        blocks: feed_channel(tls, mirror, &address)?,
-        accounts: tls.channel(mirror, &address)?,
-    })
+    Ok(MirrorLinks { probes, reads })
 }

@@ -1,14 +1,14 @@
-//! The three streams to the replicas: blocks, accounts and offers. The machine says when to open one.
+//! The two streams to the replicas: watches and offers. The machine says when to open one.
 
 use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use http_body_util::BodyExt;
 use tally_api::{
-    BlockSummary, Refusal, adopt_charter,
-    pb::{self, replica_client::ReplicaClient, tally_client::TallyClient},
+    Refusal, adopt_charter,
+    pb::{self, replica_client::ReplicaClient, tally_client::TallyClient, watches_client::WatchesClient},
 };
-use tally_gateway_machine::{Block, StreamId};
+use tally_gateway_machine::{Slice, StreamId};
 use tally_node::{LastHeader, NodeFolder, Peer, Tls, threads};
 use tally_protocol::HeaderChecker;
 use tally_timing::{HICCUP, RETRY_PAUSE};
@@ -25,16 +25,12 @@ use tower::ServiceExt;
 use crate::{
     copies::Copies,
     driver::{Inbox, Input},
-    mirrors::Mirrors,
 };
 
-/// A smaller summary is checked in place, in about half a millisecond.
-const SUMMARY_BYTES_IN_PLACE: usize = 1 << 20;
-/// After a page of accounts, the stream rests this many times as long as the machine took to get to it and
-/// merge it. So a snapshot takes at most a quarter of the machine's time, and less while that is busy.
-const REST_PER_PAGE: u32 = 3;
-/// Blocks that the machine has not taken yet.
-const QUEUED_MESSAGES: usize = 2;
+/// A smaller slice is checked in place, in about half a millisecond.
+const SLICE_BYTES_IN_PLACE: usize = 1 << 19;
+/// Slices that the machine has not taken yet: the rows of a turn of its own, and a block.
+const QUEUED_SLICES: usize = 8;
 /// Well within the silence after which the machine leaves a feed.
 const TELL_OF_BYTES_EVERY: std::time::Duration = HICCUP.saturating_mul(2);
 
@@ -52,14 +48,6 @@ impl Kind {
             replicas: replicas.collect::<Result<_>>()?,
             open: None,
         })
-    }
-
-    fn channel(&self, replica: usize, mirror: Option<&Channel>) -> Channel {
-        mirror.unwrap_or_else(|| &self.replicas[replica]).clone()
-    }
-
-    fn client(&self, replica: usize, mirror: Option<&Channel>) -> ReplicaClient<Channel> {
-        tally_node::client!(ReplicaClient, self.channel(replica, mirror))
     }
 
     fn start(
@@ -90,13 +78,13 @@ impl Kind {
     }
 }
 
-pub(crate) fn feed_channel(tls: &Tls, server: Peer, address: &str) -> Result<Channel> {
+fn feed_channel(tls: &Tls, server: Peer, address: &str) -> Result<Channel> {
     let endpoint = tls.endpoint(server, address)?;
     Ok(endpoint.with_small_frames().connect_lazy())
 }
 
 /// Tells the machine while a feed's bytes arrive, since a whole block may take long.
-fn watch(body: Body, inbox: Inbox, stream: StreamId) -> Body {
+fn meter(body: Body, inbox: Inbox, stream: StreamId) -> Body {
     let mut told = Instant::now();
     Body::new(body.map_frame(move |frame| {
         if told.elapsed() >= TELL_OF_BYTES_EVERY {
@@ -111,8 +99,9 @@ pub(crate) struct Streams {
     inbox: Inbox,
     headers: Arc<HeaderChecker>,
     last_header: LastHeader,
-    blocks: Kind,
-    accounts: Kind,
+    slices: Kind,
+    /// The machine ends no watch before its answer, which bounds them.
+    interests: mpsc::UnboundedSender<pb::Interest>,
     offers: Kind,
     pub copies: Copies,
     _warming: JoinSet<()>,
@@ -122,10 +111,10 @@ pub(crate) struct Streams {
 
 impl Streams {
     pub fn new(folder: &NodeFolder, inbox: Inbox) -> Result<Self> {
-        let blocks = Kind::new(folder, feed_channel)?;
+        let slices = Kind::new(folder, feed_channel)?;
         let offers = Kind::new(folder, Tls::channel)?;
         let mut warming = JoinSet::new();
-        for replica in blocks.replicas.iter().chain(&offers.replicas) {
+        for replica in slices.replicas.iter().chain(&offers.replicas) {
             warming.spawn(keep_connected(replica.clone()));
         }
         let last_header = LastHeader::of(folder);
@@ -138,86 +127,62 @@ impl Streams {
             copies: Copies::new(offers.replicas.clone()),
             inbox,
             headers: Arc::new(HeaderChecker::new(folder.keyring().clone())),
-            blocks,
-            accounts: Kind::new(folder, Tls::channel)?,
+            slices,
+            interests: mpsc::unbounded_channel().0,
             offers,
             offered: mpsc::unbounded_channel().0,
         })
     }
 
-    pub fn follow(
-        &mut self,
-        stream: StreamId,
-        replica: usize,
-        mirrors: &Mirrors,
-        request: pb::FollowRequest,
-    ) {
-        let mirror = mirrors.get(replica).map(|it| &it.blocks);
-        let (channel, inbox) = (self.blocks.channel(replica, mirror), self.inbox.clone());
-        let watched = channel.map_response({
+    pub fn watch(&mut self, stream: StreamId, replica: usize, opening: Vec<pb::Interest>) {
+        let (channel, inbox) = (self.slices.replicas[replica].clone(), self.inbox.clone());
+        let metered = channel.map_response({
             let inbox = inbox.clone();
-            move |response: Response<Body>| response.map(|body| watch(body, inbox, stream))
+            move |response: Response<Body>| response.map(|body| meter(body, inbox, stream))
         });
-        let mut client = tally_node::client!(ReplicaClient, watched);
-        let (headers, room) = (
-            self.headers.clone(),
-            Arc::new(Semaphore::new(QUEUED_MESSAGES)),
-        );
-        let last_header = self.last_header.clone();
-        let request = last_header.shown_in(request, headers.keyring());
-        self.blocks.start(&self.inbox, stream, async move {
-            let mut summaries = client.follow(request).await?.into_inner();
-            while let Some(summary) = summaries.message().await? {
-                adopt_charter(headers.keyring(), &summary.charter)?;
-                let is_small =
-                    summary.accepted.len() + summary.notes.len() + summary.requirements.len()
-                        <= SUMMARY_BYTES_IN_PLACE;
+        let mut client = tally_node::client!(WatchesClient, metered);
+        let (headers, last_header) = (self.headers.clone(), self.last_header.clone());
+        let (interests, queue) = mpsc::unbounded_channel();
+        self.interests = interests;
+        for mut interest in opening {
+            if let Some(opening) = &mut interest.opening {
+                let shown = last_header.shown_in(Default::default(), headers.keyring());
+                (opening.last_header, opening.charter) = (shown.last_header, shown.charter);
+            }
+            self.tell(interest);
+        }
+        self.slices.start(&self.inbox, stream, async move {
+            let room = Arc::new(Semaphore::new(QUEUED_SLICES));
+            let interests = UnboundedReceiverStream::new(queue);
+            let mut slices = client.watch(interests).await?.into_inner();
+            while let Some(slice) = slices.message().await? {
+                let mut bytes = 0;
+                if let Some(cut) = &slice.block {
+                    adopt_charter(headers.keyring(), &cut.charter)?;
+                    bytes = cut.accepted.len() + cut.notes.len() + cut.requirements.len();
+                }
                 let headers = headers.clone();
-                let check = move || Block::check(&headers, BlockSummary::try_from(summary)?);
-                let block = match is_small {
+                let check = move || Slice::check(&headers, slice);
+                let slice = match bytes <= SLICE_BYTES_IN_PLACE {
                     true => check()?,
                     false => spawn_blocking(check).await??,
                 };
-                last_header.note(block.header());
-                _ = inbox.send(Input::Block(
-                    block.into(),
-                    room.clone().acquire_owned().await?,
-                ));
+                slice.block().inspect(|it| last_header.note(it.header()));
+                let room = room.clone().acquire_owned().await?;
+                _ = inbox.send(Input::Slice(stream, slice.into(), room));
                 threads::end_nap();
             }
             Ok(())
         });
     }
 
-    pub fn load_accounts(
-        &mut self,
-        stream: StreamId,
-        replica: usize,
-        mirrors: &Mirrors,
-        request: pb::AccountsRequest,
-    ) {
-        let mirror = mirrors.get(replica).map(|it| &it.accounts);
-        let (mut client, inbox) = (self.accounts.client(replica, mirror), self.inbox.clone());
-        let room = Arc::new(Semaphore::new(1));
-        self.accounts.start(&self.inbox, stream, async move {
-            let mut pages = client.accounts(request).await?.into_inner();
-            while let Some(page) = pages.message().await? {
-                let given = Instant::now();
-                _ = inbox.send(Input::Accounts(
-                    stream,
-                    page,
-                    room.clone().acquire_owned().await?,
-                ));
-                drop(room.acquire().await?);
-                sleep((given.elapsed() * REST_PER_PAGE).min(HICCUP)).await;
-            }
-            _ = inbox.send(Input::AccountsLoaded(stream));
-            Ok(())
-        });
+    pub fn tell(&self, interest: pb::Interest) {
+        _ = self.interests.send(interest);
     }
 
     pub fn open_offers(&mut self, stream: StreamId, replica: usize) {
-        let (mut client, inbox) = (self.offers.client(replica, None), self.inbox.clone());
+        let mut client = tally_node::client!(ReplicaClient, self.offers.replicas[replica].clone());
+        let inbox = self.inbox.clone();
         let (offered, queue) = mpsc::unbounded_channel();
         self.offered = offered;
         self.offers.start(&self.inbox, stream, async move {

@@ -1,14 +1,14 @@
-//! What the replicas say of the chain: their heights, its blocks and its accounts.
+//! What the replicas say of the chain: their heights, and the slices of its blocks.
 
 use std::time::Instant;
 
-use tally_api::{AccountRow, Call, Cause, Refusal};
+use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::Command;
 use tally_protocol::RegisteredNode;
 
 use super::{Gateway, ITSELF};
 use crate::{
-    Block, Caller, FIRST_MIRROR, Probed, StreamId, chain::Chain, offers::Offers, outbox::Purpose,
+    Block, Caller, FIRST_MIRROR, Probed, Slice, StreamId, chain::Chain, offers::Offers, outbox::Purpose,
 };
 
 impl<C: Caller> Gateway<C> {
@@ -64,19 +64,57 @@ impl<C: Caller> Gateway<C> {
         out.relayed = Default::default();
         self.chain = None;
         self.jobs.peers.start_afresh(now);
-        self.feed.forget(now);
+        self.feed.forget(out);
         self.offers = Offers::new(now);
         self.replicas.forget_heights();
         self.judge();
     }
 
-    pub fn handle_block(&mut self, now: Instant, mut block: Block) {
+    pub fn handle_slice(&mut self, now: Instant, stream: StreamId, mut slice: Slice) {
         self.out.now = now;
-        if !self.is_of_this_history(block.header.restored_ms) {
+        if !self.feed.slice_came(stream) {
             return;
         }
+        let has_block = slice.block.is_some();
+        let is_sound = slice.block.take().is_none_or(|it| self.take_block(it));
+        // Rows of any other block than the tip would not be exact.
+        let is_level = Some(slice.height) == self.chain.as_ref().map(Chain::height);
+        match is_sound && (is_level || slice.serial == 0) {
+            true => self.start_watches(&slice),
+            false => self.feed.stream_ended(stream, &mut self.out),
+        }
+        if has_block {
+            self.judge();
+            self.steer();
+        }
+    }
+
+    /// Makes the keys live that the slice puts in force, and lets those go on who waited for them.
+    fn start_watches(&mut self, slice: &Slice) {
+        let (Some(chain), out) = (&mut self.chain, &mut self.out) else {
+            return;
+        };
+        let mut tags = out.watches.answered(slice.serial);
+        tags.retain(|tag| chain.start_mailbox(*tag));
+        for row in (slice.first_rows.iter()).filter(|it| out.watches.is_in_force(&it.account)) {
+            chain.accounts.start(row);
+            self.jobs.row_came(&row.account);
+        }
+        self.jobs.peers.rows_came(&slice.first_rows);
+        self.jobs.advance(chain, out);
+        self.listeners.tags_started(chain, out, tags);
+        self.sort_waiting_calls();
+    }
+
+    /// False if its stream is of no more use.
+    fn take_block(&mut self, mut block: Block) -> bool {
+        let now = self.out.now;
+        if !self.is_of_this_history(block.header.restored_ms) {
+            return false;
+        }
         if (self.chain.as_ref()).is_some_and(|chain| chain.is_replaced_by(&block.header)) {
-            return self.forget_chain();
+            self.forget_chain();
+            return false;
         }
         if let Some(requirements) = block.requirements.as_ref()
             && !block.gateways.is_empty()
@@ -86,10 +124,11 @@ impl<C: Caller> Gateway<C> {
         }
         let (header, signed) = (block.header.clone(), block.signed.clone());
         let chain = match &mut self.chain {
-            // A stream's first summary lists every revoked key, even if its block is known.
+            // A stream's first block lists every revoked key, even if its block is known.
             Some(chain) if header.height <= chain.height() => {
                 chain.require(block.requirements);
-                return chain.revoked.extend(block.revoked);
+                chain.revoked.extend(block.revoked);
+                return true;
             }
             Some(chain) if header.parent == chain.tip().hash() => {
                 let jobs = self.jobs.figures(now).jobs;
@@ -98,9 +137,10 @@ impl<C: Caller> Gateway<C> {
                 chain.push(now, header, signed, block.notes.take());
                 chain
             }
+            // Only a new stream gives every key a fresh start.
+            _ if self.out.watches.is_answered() => return false,
             chain => {
                 let known = chain.take().map(|old| (old.revoked, old.requirements));
-                self.feed.stop_loading();
                 self.jobs.doubt_all();
                 let chain = chain.insert(Chain::new(now, header, signed));
                 (chain.revoked, chain.requirements) = known.unwrap_or_default();
@@ -116,13 +156,14 @@ impl<C: Caller> Gateway<C> {
             || (charter.added_gateways.iter()).any(|it| it.datagram_key != self.datagram_key);
         chain.compare(now, &self.replicas);
         chain.measure_lag(&self.replicas);
-        _ = chain.accounts.merge(height, &block.changes);
+        chain.accounts.apply(&block.changes);
+        (block.overflowed_tags.iter()).for_each(|tag| chain.overflow_mailbox(*tag));
         self.jobs.peers.block_came(height, &block.changes);
         let foreign = self.jobs.settle(chain, out, &block);
         self.jobs.advance(chain, out);
-        self.listeners.match_tip(chain, out);
+        self.listeners.match_tip(chain, out, &block.overflowed_tags);
         out.commands.push(Command::Tip { height });
-        if self.listeners.need_notes(now) && !chain.has_paths() && !self.is_asking_for_paths {
+        if out.watches.tags.len() > 0 && !chain.has_paths() && !self.is_asking_for_paths {
             let call = Call::BlockPath {
                 block: height.saturating_sub(1),
             };
@@ -132,28 +173,6 @@ impl<C: Caller> Gateway<C> {
         self.offers.leader_is(now, block.leader);
         self.fitness
             .block_came(now, foreign > 0, self.offers.stuck_since());
-        self.judge();
-        self.steer();
-    }
-
-    pub fn handle_accounts(
-        &mut self,
-        now: Instant,
-        stream: StreamId,
-        height: u64,
-        rows: &[AccountRow],
-    ) {
-        if let Some(chain) = self.chain.as_mut().filter(|_| self.feed.is_loading(stream))
-            && !chain.accounts.load(height, rows)
-        {
-            self.feed.stream_ended(now, stream);
-        }
-    }
-
-    pub fn handle_accounts_loaded(&mut self, stream: StreamId) {
-        if let Some(chain) = self.chain.as_mut().filter(|_| self.feed.is_loading(stream)) {
-            chain.accounts.set_whole();
-            self.feed.stop_loading();
-        }
+        true
     }
 }

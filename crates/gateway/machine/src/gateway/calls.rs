@@ -75,11 +75,7 @@ impl<C: Caller> Gateway<C> {
                     limit,
                     until: now + wait(wait_ms),
                 };
-                let had_notes = self.listeners.need_notes(now);
                 self.listeners.serve(chain.as_ref(), out, listener);
-                if !had_notes && wait_ms > 0 {
-                    self.steer();
-                }
             }
             (Call::TIP, _, Some(chain)) if chain.can_answer(now, min_height) => {
                 let (height, header) = (chain.height(), chain.signed.clone());

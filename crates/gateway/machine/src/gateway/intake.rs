@@ -1,6 +1,7 @@
 //! Which lane a call takes, when it leaves, and what it is told if it is shed.
 
 use std::{
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,8 +15,8 @@ use crate::{
     Caller, Client, Decoded, Lane, LaneFigures, jobs,
     lanes::{Gate, Lanes, Recent, shed_refusal},
     limits::{
-        LANE_WAIT, LONGEST_CLAIM_PAUSE, LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE, SHED_PAUSE,
-        SMALLEST_BACKLOG,
+        LANE_BYTES, LANE_WAIT, LONGEST_CLAIM_PAUSE, LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE,
+        ROW_WAIT, SHED_MEMORY, SHED_PAUSE, SMALLEST_BACKLOG, WATCH_LINGER,
     },
     offers::millis,
     outbox::Asker,
@@ -42,6 +43,9 @@ impl Shedding {
 }
 
 pub(super) struct Intake<C> {
+    /// Calls that wait for their accounts' rows, each until a time, and their memory.
+    unsorted: VecDeque<(Instant, Arrival<C>)>,
+    unsorted_bytes: usize,
     lanes: Lanes<Arrival<C>>,
     /// In the units of [`Lane::work`].
     work_left: usize,
@@ -58,6 +62,8 @@ pub(super) struct Intake<C> {
 impl<C> Intake<C> {
     pub fn new() -> Self {
         Self {
+            unsorted: VecDeque::new(),
+            unsorted_bytes: 0,
             lanes: Lanes::default(),
             work_left: usize::MAX,
             shedding: [None; Lane::COUNT],
@@ -146,14 +152,51 @@ impl<C: Caller> Gateway<C> {
         if let Some(intent) = call.intent.as_ref().filter(|_| self.out.reads.is_outage()) {
             self.intake.gate.add_payer(&intent.slot.0);
         }
-        let (lane, arrival) = (
-            self.lane_of(&call),
-            Arrival {
-                client,
-                call,
-                caller,
-            },
-        );
+        let arrival = Arrival {
+            client,
+            call,
+            caller,
+        };
+        match self.watch_account(&arrival.call) {
+            true => {
+                self.intake.unsorted_bytes += arrival.call.memory();
+                self.intake.unsorted.push_back((now + ROW_WAIT, arrival));
+            }
+            false => self.sort(arrival),
+        }
+    }
+
+    /// Returns whether the call is to wait for its account's row. Only that tells a late copy from a new
+    /// payment, and lets the gateway say by itself that a shed one has not committed.
+    fn watch_account(&mut self, call: &Decoded) -> bool {
+        let (now, Some(intent)) = (self.out.now, &call.intent) else {
+            return false;
+        };
+        (self.out.watches.accounts).try_keep(now, intent.slot.0, WATCH_LINGER)
+            && self.lacks_row(call)
+            && self.fitness.unfit().is_none()
+            && !self.out.reads.is_outage()
+            && self.intake.unsorted_bytes < LANE_BYTES
+    }
+
+    fn lacks_row(&self, call: &Decoded) -> bool {
+        (self.chain.as_ref().zip(call.intent.as_ref()))
+            .is_some_and(|(chain, intent)| chain.accounts.get(&intent.slot.0).is_none())
+    }
+
+    /// Rows come in the order of their calls. One that is late is not waited for.
+    pub(super) fn sort_waiting_calls(&mut self) {
+        while let Some((until, first)) = self.intake.unsorted.front()
+            && (*until <= self.out.now || !self.lacks_row(&first.call))
+            && let Some((_, arrival)) = self.intake.unsorted.pop_front()
+        {
+            self.intake.unsorted_bytes -= arrival.call.memory();
+            self.sort(arrival);
+        }
+    }
+
+    fn sort(&mut self, arrival: Arrival<C>) {
+        let lane = self.lane_of(&arrival.call);
         if self.asks_in_vain(&arrival.call) {
             return self.shed(lane, arrival);
         }
@@ -257,6 +300,7 @@ impl<C: Caller> Gateway<C> {
         if let (Lane::Payments | Lane::Retries, Some(intent)) = (lane, &call.intent) {
             self.intake.shed.insert(intent.payment_key());
             self.intake.gate.add_payer(&intent.slot.0);
+            (self.out.watches.accounts).try_keep(self.out.now, intent.slot.0, SHED_MEMORY);
         }
         let cause = match (&call.request.call, client, lane) {
             // A wallet answers `POOL_FULL` to these by showing the pool its witness.

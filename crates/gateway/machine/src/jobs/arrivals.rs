@@ -115,15 +115,16 @@ impl<C: Caller> Jobs<C> {
         job.stage = Stage::waiting(unverified, None);
         job.waiters.push(waiter);
         self.admission.job_came(job.witness().is_none());
-        self.insert(now, job);
+        self.insert(out, job);
     }
 
-    pub(super) fn insert(&mut self, now: Instant, job: Job<C>) -> JobId {
+    pub(super) fn insert(&mut self, out: &mut Outbox<C>, job: Job<C>) -> JobId {
+        out.watches.accounts.retain(out.now, job.slot().0);
         let is_uncopied = job.promise == Promise::Uncopied;
         let id = self.table.insert(job);
         self.journal.enter(id, &self.table[id]);
         self.owed_copies.extend(is_uncopied.then_some(id));
-        self.reviews.push_back((now + REVIEW_PERIOD, id));
+        self.reviews.push_back((out.now + REVIEW_PERIOD, id));
         self.marked.push_back(id);
         id
     }

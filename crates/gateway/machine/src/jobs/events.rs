@@ -1,7 +1,7 @@
 //! What the pool, the verifier, the replicas and the blocks say about jobs.
 
 use slotmap::KeyData;
-use tally_api::{AccountRow, Answer, Cause, Refusal, ReplyBody};
+use tally_api::{Answer, Cause, Refusal, ReplyBody};
 use tally_pool_link::{self as pool, Command, Event};
 use tally_protocol::{Outcome, Rejection};
 
@@ -149,7 +149,7 @@ impl<C: Caller> Jobs<C> {
 
     pub fn replica_answered(
         &mut self,
-        chain: &mut Chain,
+        chain: &Chain,
         out: &mut Outbox<C>,
         id: JobId,
         reply: ReplyBody,
@@ -157,23 +157,9 @@ impl<C: Caller> Jobs<C> {
         let Some(job) = self.table.get_mut(id) else {
             return;
         };
-        match reply.into_response().map(|it| (it.height, it.answer)) {
-            Ok((height, Answer::Account(answer))) => {
-                let account = job.intent.account();
-                let Ok(leaf) = answer.proof.check(&answer.tip.header, &account) else {
-                    return self.end(chain, out, id, Ending::Setback);
-                };
-                let row = leaf.map(|it| AccountRow::new(&account, it.nonce, &it.commitment));
-                job.account = match chain.accounts.merge(height, row.as_slice()) && row.is_none() {
-                    true => Account::Unopened,
-                    false => Account::Unknown,
-                };
-            }
-            Err(refusal) if job.account == Account::Asked => {
-                return self.end(chain, out, id, Ending::Refuse(refusal));
-            }
+        match reply.into_response().map(|it| it.answer) {
             // Vetting only saves a proof, so a job that cannot be vetted goes on.
-            Ok((_, Answer::Outcome(Outcome::Pending { .. }))) | Err(_) => {
+            Ok(Answer::Outcome(Outcome::Pending { .. })) | Err(_) => {
                 if let Stage::Waiting { vetting, .. } = &mut job.stage {
                     *vetting = Vetting::Over;
                 }
@@ -186,17 +172,14 @@ impl<C: Caller> Jobs<C> {
     /// `chain` has the block. Returns how many of its transactions came from other gateways.
     pub fn settle(&mut self, chain: &Chain, out: &mut Outbox<C>, block: &Block) -> usize {
         let distance = self.admission.distance_to_log;
-        let (mut receipts, mut foreign) = (Receipts::of(block, distance), block.changes.len());
-        let concerning = self.table.concerned_by(&block.changes);
-        for (place, &index) in concerning.iter().enumerate() {
+        let mut receipts = Receipts::of(block, distance);
+        let mut foreign = block.header.transaction_count as usize;
+        for (place, row) in block.changes.iter().enumerate() {
             if place.is_multiple_of(FETCHED) {
-                let rows = concerning[place..]
-                    .iter()
-                    .take(FETCHED)
-                    .map(|it| &block.changes[*it]);
+                let rows = block.changes[place..].iter().take(FETCHED);
                 (self.table).fetch_slots(rows.map(|row| (row.account, row.nonce())));
             }
-            let (row, accepted) = (&block.changes[index], &block.transactions.leaves()[index]);
+            let (index, accepted) = (block.indexes[place], &block.accepted[place]);
             let mut is_first = true;
             for id in Rivals::from_slice(self.table.rivals(&(row.account, row.nonce()))) {
                 if self.table[id].intent.id().0 != accepted.0 {
@@ -211,7 +194,7 @@ impl<C: Caller> Jobs<C> {
                 if std::mem::take(&mut is_first) {
                     self.suspects.committed(&row.account);
                     let lost = out.lost_races.of(&row.account);
-                    (receipts.lost_races).extend(lost.map(|it| (index as u32, it)));
+                    (receipts.lost_races).extend(lost.map(|it| (index, it)));
                     self.totals.taken += u64::from(!job.is_owners);
                     self.totals.committed += 1;
                     self.fruitless_since = None;
@@ -232,7 +215,7 @@ impl<C: Caller> Jobs<C> {
                 }
                 for waiter in job.waiters.drain(..) {
                     match waiter.asker.min_height <= block.header.height {
-                        true => receipts.callers.push((index as u32, waiter.asker.caller)),
+                        true => receipts.callers.push((index, waiter.asker.caller)),
                         false => look_up(chain, out, waiter.asker, &job.intent),
                     }
                 }

@@ -115,13 +115,12 @@ pub(crate) enum Order {
     Sent(Instant),
 }
 
-/// What is known of a job's account, beyond the gateway's copy of the accounts.
+/// What is known of a job's account, beyond its row.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Account {
     Unknown,
-    /// A replica has been asked, and has not answered.
-    Asked,
-    Unopened,
+    /// It has no row, and the job is marked when that comes.
+    Awaited,
     /// The job extends its state, and no block has changed that since it was looked up.
     Extended,
 }
@@ -164,6 +163,14 @@ impl Footing {
         lineage: Lineage::Sent,
         is_moving: true,
         is_sure: true,
+        is_in_time: true,
+    };
+
+    /// An account with no row, in an outage. Its jobs are proved, but neither sent nor promised.
+    pub const BLIND: Self = Self {
+        lineage: Lineage::Owners,
+        is_moving: false,
+        is_sure: false,
         is_in_time: true,
     };
 
@@ -359,7 +366,7 @@ impl<C> Job<C> {
     }
 
     pub fn is_asking(&self) -> bool {
-        self.account == Account::Asked
+        self.account == Account::Awaited
             || matches!(
                 self.stage,
                 Stage::Waiting {

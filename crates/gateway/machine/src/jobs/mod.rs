@@ -26,11 +26,11 @@ mod verifying;
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, VecDeque},
+    collections::{BTreeSet, BinaryHeap, VecDeque},
     time::{Duration, Instant},
 };
 
-use slotmap::Key;
+use slotmap::{Key, KeyData};
 use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_pool_link::{COMMIT_MARGIN, Command};
 use tally_protocol::{Intent, Keyring, PublicKey};
@@ -60,6 +60,7 @@ use self::{
 };
 use crate::{
     Caller, Config, Figures,
+    accounts::AccountKey,
     chain::Chain,
     fitness::PoolReach,
     limits::{PEER_SILENCE, REVIEW_PERIOD},
@@ -75,6 +76,8 @@ pub(crate) struct Jobs<C> {
     marked: VecDeque<JobId>,
     /// They wait for the next block.
     early: Vec<JobId>,
+    /// They wait for their accounts' rows.
+    rowless: BTreeSet<(AccountKey, JobId)>,
     verifying: Verifying,
     to_send: ToSend,
     pub peers: Peers,
@@ -142,6 +145,7 @@ impl<C: Caller> Jobs<C> {
             table: Table::default(),
             marked: VecDeque::new(),
             early: Vec::new(),
+            rowless: BTreeSet::new(),
             verifying: Verifying::new(now, config.cores),
             to_send: ToSend::default(),
             admission: Admission::new(now),
@@ -211,10 +215,16 @@ impl<C: Caller> Jobs<C> {
     /// After a gap in the feed, anything may have happened to any job.
     pub fn doubt_all(&mut self) {
         for id in self.table.ids() {
-            let account = &mut self.table[id].account;
-            if *account != Account::Asked {
-                *account = Account::Unknown;
-            }
+            self.table[id].account = Account::Unknown;
+            self.marked.push_back(id);
+        }
+        self.rowless.clear();
+    }
+
+    pub fn row_came(&mut self, account: &AccountKey) {
+        let [first, last] = [0, u64::MAX].map(|it| JobId::from(KeyData::from_ffi(it)));
+        for (_, id) in (self.rowless).extract_if((*account, first)..=(*account, last), |_| true) {
+            self.table[id].account = Account::Unknown;
             self.marked.push_back(id);
         }
     }
@@ -264,6 +274,8 @@ impl<C: Caller> Jobs<C> {
     /// Takes a job out of the table and the pool, and marks those that depended on it.
     fn remove(&mut self, out: &mut Outbox<C>, id: JobId) -> Option<Job<C>> {
         let job = self.table.remove(id)?;
+        out.watches.accounts.release(out.now, job.slot().0);
+        self.rowless.remove(&(job.slot().0, id));
         self.journal.leave(id, &job);
         self.proving -= usize::from(job.is_being_proved());
         if job.is_pooled() {
@@ -374,7 +386,7 @@ fn pool_id(id: JobId) -> tally_pool_link::JobId {
 /// Has a replica say what became of the intent. It must know all that this gateway does.
 ///
 /// Every payment that an overload has shed asks once its deadline has passed, and relaying those would
-/// cost more than the payments did. So that one answer is given from the gateway's own copy.
+/// cost more than the payments did. So that one answer is given from the account's row.
 fn look_up<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: &Placed) {
     if chain.has_expired(intent) && chain.can_answer(out.now, asker.min_height) {
         let never = pb::Never {
@@ -390,7 +402,7 @@ fn look_up<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, inten
         return out.reply(asker.caller, ReplyBody::Outcome(response));
     }
     out.lost_races.note(out.now, chain, asker.client, intent);
-    let min_height = asker.min_height.max(chain.accounts.newest());
+    let min_height = asker.min_height.max(chain.height());
     out.forward(
         asker.caller,
         asker.client,

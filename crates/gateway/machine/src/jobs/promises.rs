@@ -22,10 +22,10 @@ use crate::{
     Caller,
     chain::Chain,
     fitness::PoolReach,
-    limits::{ACCEPT_AFTER, TICK},
+    limits::{ACCEPT_AFTER, HOLD_WATCH, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
-    peers::Grip,
+    peers::{Grip, slot_of},
 };
 
 impl<C: Caller> Jobs<C> {
@@ -47,12 +47,12 @@ impl<C: Caller> Jobs<C> {
         if !job.waiters.iter().any(is_due) || !chain.is_newest_known(now) {
             return;
         }
-        // After a gap in the feed it may have committed unseen, until its account has been read again.
-        let is_open = matches!(job.account, Account::Extended | Account::Unopened)
-            || chain.is_undecided(&job.intent);
+        // With no row it may have committed unseen. In an outage its sender still hears that it is queued.
+        let is_undecided = job.account == Account::Extended || chain.is_undecided(&job.intent);
+        let is_open = is_undecided || (job.account == Account::Awaited && self.proves_blind());
         // The kernel's checks come first, so that a phone which leaves misses no refusal.
         let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
-        let is_checked = is_owners && job.footing.is_sure && !self.is_contested(now, job);
+        let is_checked = is_owners && is_undecided && job.footing.is_sure && !self.is_contested(now, job);
         let is_wait_known = job.is_promised() || !job.may_be_quoted_soon(now);
         let is_in_time = is_wait_known && job.footing.is_in_time && self.is_in_time(chain, now, id);
         // One that is only held up on its way has no wait to tell of.
@@ -191,6 +191,9 @@ impl<C: Caller> Jobs<C> {
         mut word: Bulletin,
     ) {
         let promised = std::mem::take(&mut word.promised);
+        for (account, _) in promised.iter().filter(|it| !it.is_over).filter_map(slot_of) {
+            out.watches.accounts.keep(out.now, account, HOLD_WATCH);
+        }
         let mut confirmed = self.peers.hear(out.now, from, word, &promised);
         let Some(chain) = chain else {
             return;

@@ -24,7 +24,9 @@ pub(crate) enum Blocks {
 impl<C: Caller> Jobs<C> {
     pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, blocks: Blocks) {
         let now = out.now;
-        self.blocks = blocks;
+        if std::mem::replace(&mut self.blocks, blocks) == Blocks::Coming && self.proves_blind() {
+            self.marked.extend(self.rowless.iter().map(|it| it.1));
+        }
         self.note_tick(now);
         self.peers.cannot_write = self.journal.is_stuck(now);
         self.log_queue.tick(now, self.to_send.bytes());
@@ -76,6 +78,11 @@ impl<C: Caller> Jobs<C> {
                 None => {}
             }
         }
+    }
+
+    /// In an outage no row may come, and the pool must still prove on.
+    pub(super) fn proves_blind(&self) -> bool {
+        self.blocks != Blocks::Coming
     }
 
     fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {

@@ -163,7 +163,7 @@ impl<C: Caller> Jobs<C> {
         let Some((id, _)) = known else {
             self.totals.taken += 1;
             self.totals.taken_up += 1;
-            return Some(self.insert(out.now, job));
+            return Some(self.insert(out, job));
         };
         // Its phone has sent it again, to the back of the queue, or another peer had it too.
         self.extend_patience(id, job.patience_ends);

@@ -119,7 +119,7 @@ pub(crate) fn sure_rejection<C>(
         return Some(Rejection::UnknownEra);
     }
     // Only the issuer changes the supply, so its next transaction meets the tip's.
-    let meets_tip = job.account == Account::Extended && chain.accounts.newest() <= tip.height;
+    let meets_tip = job.account == Account::Extended;
     let breaks_supply = intent.supply != Supply::Unchanged
         && (intent.account() != keyring.issuer_account()
             || (meets_tip && intent.supply.apply_to(tip.supply).is_none()));

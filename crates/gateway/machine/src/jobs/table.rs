@@ -3,18 +3,16 @@
 use std::{collections::hash_map::Entry, hint::black_box, time::Instant};
 
 use foldhash::HashMap;
-use rayon::prelude::*;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 use smart_default::SmartDefault;
-use tally_api::AccountRow;
 use tally_protocol::IntentId;
 
 use super::job::{Allowance, Job, Order};
 use crate::{
     Client,
     accounts::AccountKey,
-    limits::{JOB_BYTES, ROWS_ON_ONE_CORE, SUBMIT_BYTES, WAITING_BYTES},
+    limits::{JOB_BYTES, SUBMIT_BYTES, WAITING_BYTES},
     placed::{Placed, Slot},
     shares::Shares,
 };
@@ -91,20 +89,6 @@ impl<C> Table<C> {
             self.rivals(&(account, nonce)).first().copied()
         });
         self.fetch(first.collect::<Vec<_>>().into_iter());
-    }
-
-    /// The places of the rows that decide a job here, or its parent. In a large network most do not.
-    pub fn concerned_by(&self, rows: &[AccountRow]) -> Vec<usize> {
-        let slots = &self.slots;
-        let is_ours = |index: &usize| {
-            let (account, nonce) = (rows[*index].account, rows[*index].nonce());
-            slots.contains_key(&(account, nonce))
-                || slots.contains_key(&(account, nonce.wrapping_add(1)))
-        };
-        match rows.len() < ROWS_ON_ONE_CORE {
-            true => (0..rows.len()).filter(is_ours).collect(),
-            false => (0..rows.len()).into_par_iter().filter(is_ours).collect(),
-        }
     }
 
     pub fn rivals(&self, slot: &Slot) -> &[JobId] {

@@ -11,7 +11,7 @@ use tally_api::pb::JobCopy;
 use tally_protocol::{Intent, NetworkId};
 
 use crate::{
-    accounts::{AccountKey, Accounts, State, key_of},
+    accounts::{AccountKey, State, key_of},
     jobs::JobId,
     limits::{DORMANT_OVERHEAD_BYTES, LONGEST_JOB},
     offers::millis,
@@ -237,7 +237,7 @@ impl Dormant {
         &mut self,
         now: Instant,
         network: &NetworkId,
-        accounts: Option<&Accounts>,
+        mut state_of: impl FnMut(&AccountKey) -> Option<State>,
         most: usize,
     ) {
         let (mut over, mut resume) = (Vec::new(), 0);
@@ -246,7 +246,7 @@ impl Dormant {
                 resume = *number;
                 break;
             }
-            let state = accounts.and_then(|accounts| accounts.get(&it.slot.0));
+            let state = state_of(&it.slot.0);
             if it.ends <= now
                 || self.leapt_to.is_some_and(|at| it.deadline(network) <= at)
                 || state.is_some_and(|state| state.nonce >= it.slot.1)

@@ -133,7 +133,7 @@ impl Holds {
         }
     }
 
-    /// `rows` are a block's.
+    /// Each row's account has reached that nonce.
     pub fn settle(&mut self, rows: &[AccountRow]) {
         if !self.by_slot.is_empty() {
             (rows.iter()).for_each(|row| _ = self.by_slot.remove(&(row.account, row.nonce())));
@@ -141,7 +141,7 @@ impl Holds {
     }
 
     /// Of the holds whose review is due, keeps those that still `stand`.
-    pub fn review(&mut self, now: Instant, stand: impl Fn(&Slot, &[Hold]) -> bool) {
+    pub fn review(&mut self, now: Instant, mut stand: impl FnMut(&Slot, &[Hold]) -> bool) {
         while let Some((_, slot)) = self.reviews.pop_front_if(|it| it.0 <= now) {
             match self.by_slot.get(&slot).is_some_and(|it| stand(&slot, it)) {
                 true => self.reviews.push_back((now + HOLD_REVIEW_PERIOD, slot)),

@@ -30,11 +30,11 @@ use self::{
     presence::{Calls, LastCalls, Strays, Touch},
 };
 use crate::{
-    accounts::{AccountKey, Accounts},
+    accounts::{self, AccountKey},
     jobs::JobId,
     limits::{
         ANNOUNCE_WITHIN, BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES,
-        DORMANT_SWEPT, LONGEST_JOB, ORPHANED_HOLD, PEER_SILENCE, ROSTER_MEMORY, TICK,
+        DORMANT_SWEPT, HOLD_WATCH, LONGEST_JOB, ORPHANED_HOLD, PEER_SILENCE, ROSTER_MEMORY, TICK,
     },
     placed::{Placed, Slot},
 };
@@ -387,8 +387,13 @@ impl Peers {
         by_all.max(known.filter(|_| self.calls.have_spread(now)))
     }
 
-    /// Once in each `TICK`.
-    pub fn tick(&mut self, now: Instant, network: &NetworkId, accounts: Option<&Accounts>) {
+    /// Once in each `TICK`. `state_of` gives an account's row, and keeps it watched for so long.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        network: &NetworkId,
+        mut state_of: impl FnMut(&AccountKey, Duration) -> Option<accounts::State>,
+    ) {
         let best = self.best_rank();
         for peer in self.all.values_mut() {
             if best.is_some_and(|(least, ..)| least < peer.shortfall()) {
@@ -404,19 +409,19 @@ impl Peers {
             peer.absence.check(TICK);
         }
         self.holds.review(now, |(account, nonce), holds| {
-            let state = accounts.and_then(|it| it.get(account));
-            state.is_none_or(|it| it.nonce < *nonce)
+            state_of(account, HOLD_WATCH).is_none_or(|it| it.nonce < *nonce)
                 && (holds.iter()).any(|it| self.all[&it.peer].announcements.upholds(now, it))
         });
         self.settle_journals(now);
         if self.next_sweep <= Some(now) {
             self.next_sweep = Some(now + PEER_SILENCE);
             let total = self.dormant_jobs().max(1);
+            let round = PEER_SILENCE * (total / DORMANT_SWEPT) as u32;
             for dormant in self.all.values_mut().map(|it| &mut it.incoming.dormant) {
                 dormant.sweep(
                     now,
                     network,
-                    accounts,
+                    |account| state_of(account, HOLD_WATCH + round),
                     (DORMANT_SWEPT * dormant.len()).div_ceil(total),
                 );
             }
@@ -431,6 +436,11 @@ impl Peers {
         (self.height, self.next_sweep) = (height, None);
         self.holds.settle(rows);
         (self.all.values_mut()).for_each(|it| it.announcements.reach(height));
+    }
+
+    /// `rows` are those of accounts that were not watched until now.
+    pub fn rows_came(&mut self, rows: &[AccountRow]) {
+        self.holds.settle(rows);
     }
 
     /// The newest block of any gateway that this one hears.

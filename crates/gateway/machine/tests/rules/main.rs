@@ -28,4 +28,5 @@ mod setbacks;
 mod standby;
 mod stops;
 mod strangers;
+mod watches;
 mod world;

@@ -1,20 +1,25 @@
 //! A ledger in memory that judges as the real one does, with real headers and paths.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tally_api::{
-    AccountAnswer, AccountRow, Answer, BlockPathAnswer, BlockSummary, Call, LedgerNote, NotesPage,
+    AccountAnswer, AccountRow, Answer, BlockPathAnswer, Call, LedgerNote, NotesPage,
 };
 use tally_protocol::{
     AccountId, AccountLeaf, AccountProof, Batch, BlockPath, Hash, Header, Intent, ListTree,
     NeverReason, NotePath, Nullifier, Outcome, PublicKey, Receipt, Reference, Rejection,
-    SignedHeader,
+    Requirements, SignedHeader, encode,
     sparse::{self, SparseProof, Value},
     testing::TestNetwork,
 };
+use tally_watch::{AccountKey, Contents, RegisterNews};
 
 pub struct Block {
-    pub summary: BlockSummary,
+    pub signed: SignedHeader,
+    pub whole: Arc<tally_watch::Block>,
     pub intents: Vec<Intent>,
 }
 
@@ -62,7 +67,7 @@ impl Ledger {
     }
 
     pub fn signed(&self, height: u64) -> &SignedHeader {
-        &self.blocks[height as usize].summary.header
+        &self.blocks[height as usize].signed
     }
 
     pub fn store(&mut self, batch: &Batch) {
@@ -74,11 +79,6 @@ impl Ledger {
             ));
             self.logged += 1;
         }
-    }
-
-    pub fn rows(&self) -> Vec<AccountRow> {
-        let row = |(id, leaf): (_, &AccountLeaf)| AccountRow::new(id, leaf.nonce, &leaf.commitment);
-        self.accounts.iter().map(row).collect()
     }
 
     pub fn height_of(&self, intent: &Intent) -> Option<u64> {
@@ -127,7 +127,7 @@ impl Ledger {
                 intents.push(intent);
                 continue;
             };
-            rejected.push((intent.id(), why));
+            rejected.push((row_of(&intent).account, intent.id(), why));
         }
         let notes = note_tree(&intents);
         let header = Header {
@@ -151,7 +151,7 @@ impl Ledger {
         &mut self,
         header: SignedHeader,
         intents: Vec<Intent>,
-        rejected: Vec<(tally_protocol::IntentId, Rejection)>,
+        rejected: Vec<(AccountKey, tally_protocol::IntentId, Rejection)>,
     ) {
         let mut notes = Vec::new();
         for output in intents.iter().flat_map(Intent::outputs) {
@@ -166,20 +166,28 @@ impl Ledger {
                 .concat(),
             );
         }
-        let row = |it: &Intent| AccountRow::new(&it.account(), it.nonce(), &it.new_commitment());
-        let summary = BlockSummary {
-            requirements: (!self.gateways.is_empty()).then(Default::default),
+        let requirements = (!self.gateways.is_empty()).then(|| encode(&Requirements::default()));
+        let register = RegisterNews {
+            revoked: self.revoked.iter().flat_map(|it| it.0).collect(),
+            requirements: requirements.unwrap_or_default().into(),
             gateways: self.gateways.clone(),
-            header,
-            accepted: transaction_tree(&intents).leaves().to_vec(),
-            rejected,
-            revoked: self.revoked.clone(),
-            leader: None,
-            changes: intents.iter().map(row).collect(),
-            notes: notes.into(),
-            charter: Default::default(),
         };
-        self.blocks.push(Block { summary, intents });
+        let whole = tally_watch::Block {
+            height: header.header.height,
+            header: encode(&header).into(),
+            leader: None,
+            contents: Contents::new(
+                (transaction_tree(&intents), intents.iter().map(row_of).collect()),
+                (note_tree(&intents), notes.into()),
+                rejected,
+                register,
+            ),
+        };
+        self.blocks.push(Block {
+            signed: header,
+            whole: whole.into(),
+            intents,
+        });
     }
 
     fn leaves(&self) -> Vec<([u8; 32], Hash)> {
@@ -228,7 +236,7 @@ impl Ledger {
             } => {
                 let (mut notes, mut blocks, mut left_out) = (Vec::new(), Vec::new(), None);
                 for (block, height) in self.blocks.iter().zip(0..) {
-                    let (first, had) = (block.summary.header.header.first_position, notes.len());
+                    let (first, had) = (block.signed.header.first_position, notes.len());
                     for (output, index) in
                         block.intents.iter().flat_map(Intent::outputs).zip(0u32..)
                     {
@@ -307,6 +315,10 @@ impl Ledger {
         };
         Outcome::Never { reason, tip }
     }
+}
+
+fn row_of(intent: &Intent) -> AccountRow {
+    AccountRow::new(&intent.account(), intent.nonce(), &intent.new_commitment())
 }
 
 fn transaction_tree(intents: &[Intent]) -> ListTree {

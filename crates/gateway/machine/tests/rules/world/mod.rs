@@ -1,5 +1,6 @@
 //! One gateway, and everything around it, on a virtual clock.
 
+mod feed;
 mod ledger;
 mod link;
 mod pool;
@@ -23,10 +24,11 @@ use tally_protocol::{
 };
 
 use self::{
+    feed::Follower,
     ledger::Ledger,
     link::Link,
     pool::Pool,
-    replicas::{Follower, Offers, Replica},
+    replicas::{Offers, Replica},
 };
 
 pub const MS: Duration = Duration::from_millis(1);
@@ -129,6 +131,7 @@ pub struct World {
     pub link: Link,
     pub leader: usize,
     pub makes_blocks: bool,
+    /// No block is cut.
     pub feed_is_frozen: bool,
     /// How long each block occupies the way to the gateway.
     pub block_time: Duration,
@@ -149,7 +152,10 @@ pub struct World {
     pub others_delay_ms: Option<u32>,
     /// Each block has a transaction of another gateway's.
     pub others_are_busy: bool,
-    pub snapshot_time: Duration,
+    /// Slices are held back from the first that has rows.
+    pub rows_are_frozen: bool,
+    /// The rows and notes that slices have brought.
+    pub items_fed: usize,
     pub client: Client,
     /// For other gateways.
     pub bulletins: Vec<(u32, pb::Bulletin)>,
@@ -205,7 +211,8 @@ impl World {
             reads_free: now,
             others_delay_ms: Some(1),
             others_are_busy: false,
-            snapshot_time: MS,
+            rows_are_frozen: false,
+            items_fed: 0,
             client: Client::Connection(1),
             bulletins: Vec::new(),
             journal: BTreeMap::new(),
@@ -328,12 +335,12 @@ impl World {
             }
             Output::Read(read) => self.read(read),
             Output::Probe { replica } => self.probe(replica),
-            Output::Follow {
+            Output::Watch {
                 stream,
                 replica,
-                request,
-            } => self.follow(stream, replica, request),
-            Output::LoadAccounts { stream, .. } => self.load_accounts(stream),
+                opening,
+            } => self.follow(stream, replica, opening),
+            Output::Interest(interest) => self.interest(interest),
             Output::OpenOffers { stream, replica } => self.open_offers(stream, replica),
             Output::Offer(offered) => self.offer(offered),
             Output::Bulletin(peer, bulletin) => self.bulletins.push((peer, bulletin)),

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, Response, pb};
-use tally_gateway_machine::{Block, FIRST_MIRROR, Probed, Read, StreamId, limits::TICK};
+use tally_gateway_machine::{FIRST_MIRROR, Probed, Read, StreamId, limits::TICK};
 use tally_protocol::{Batch, Namespace};
 
 use super::{MS, World};
@@ -37,15 +37,6 @@ pub struct Replica {
     pub reads: usize,
 }
 
-pub(super) struct Follower {
-    stream: StreamId,
-    replica: usize,
-    next: u64,
-    notes: bool,
-    /// When it began to send the large block.
-    began: Option<Instant>,
-}
-
 pub(super) struct Offers {
     stream: StreamId,
     replica: usize,
@@ -56,18 +47,20 @@ pub(super) struct Offers {
 }
 
 impl World {
+    pub(super) fn round_trip(&self, replica: usize) -> Duration {
+        let (it, draw) = (&self.replicas[replica], Namespace::AccountId.hash(&self.last_step).0[0]);
+        let is_lost = (it.loses_one_in).is_some_and(|it| u32::from(draw) % it == 0);
+        MS + it.delay + RETRANSMISSION * u32::from(is_lost) + self.link.delay(self.now)
+    }
+
     fn answer_after(&mut self, replica: usize, answer: impl FnOnce(&mut Self, bool) + 'static) {
-        let Replica { delay, is_cut, .. } = self.replicas[replica];
-        let draw = Namespace::AccountId.hash(&self.last_step).0[0];
-        let is_lost =
-            (self.replicas[replica].loses_one_in).is_some_and(|it| u32::from(draw) % it == 0);
-        let delay = delay + RETRANSMISSION * u32::from(is_lost) + self.link.delay(self.now);
-        self.after(if is_cut { SILENCE } else { MS + delay }, move |it| {
+        let (delay, is_cut) = (self.round_trip(replica), self.replicas[replica].is_cut);
+        self.after(if is_cut { SILENCE } else { delay }, move |it| {
             answer(it, !is_cut)
         });
     }
 
-    fn height_at(&self, replica: usize) -> u64 {
+    pub(super) fn height_at(&self, replica: usize) -> u64 {
         self.replicas[replica]
             .stuck_at
             .unwrap_or(self.ledger.height())
@@ -136,63 +129,6 @@ impl World {
             Duration::ZERO => self.answer_after(replica, answer),
             wait => self.after(wait, move |it| it.answer_after(replica, answer)),
         }
-    }
-
-    pub(super) fn follow(&mut self, stream: StreamId, replica: usize, request: pb::FollowRequest) {
-        let newest = self.height_at(replica);
-        let at_hand = |from: &u64| (newest.saturating_sub(128)..=newest + 1).contains(from);
-        self.follower = Some(Follower {
-            stream,
-            replica,
-            next: request.from_height.filter(at_hand).unwrap_or(newest),
-            notes: request.notes,
-            began: None,
-        });
-        self.follows += 1;
-        self.send_blocks();
-    }
-
-    pub(super) fn send_blocks(&mut self) {
-        while let Some(Follower {
-            stream,
-            replica,
-            next,
-            notes,
-            began,
-        }) = self.follower
-            && next <= self.height_at(replica)
-            && !self.replicas[replica].is_cut
-            && !self.feed_is_frozen
-            && self.feed_free <= self.now
-        {
-            if let Some((_, time)) = self.large_block.filter(|it| it.0 == next) {
-                let began = *(self.follower.as_mut().unwrap().began).get_or_insert(self.now);
-                if self.now < began + time {
-                    return self.gateway.handle_feed_bytes(self.now, stream);
-                }
-            }
-            self.feed_free = self.now + self.block_time;
-            let mut summary = self.ledger.blocks[next as usize].summary.clone();
-            summary.leader = Some(self.leader as u32);
-            summary.notes.truncate(if notes { usize::MAX } else { 0 });
-            let block = Block::check(&self.headers, summary).unwrap();
-            self.answer_after(replica, |it, _| it.gateway.handle_block(it.now, block));
-            self.follower = Some(Follower {
-                stream,
-                replica,
-                next: next + 1,
-                notes,
-                began,
-            });
-        }
-    }
-
-    pub(super) fn load_accounts(&mut self, stream: StreamId) {
-        let (height, rows) = (self.ledger.height(), self.ledger.rows());
-        self.after(self.snapshot_time, move |it| {
-            it.gateway.handle_accounts(it.now, stream, height, &rows);
-            it.gateway.handle_accounts_loaded(stream);
-        });
     }
 
     pub(super) fn open_offers(&mut self, stream: StreamId, replica: usize) {
