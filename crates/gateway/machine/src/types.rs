@@ -130,7 +130,7 @@ pub type StreamId = u64;
 
 /// A gateway has one stream of each kind. Opening another abandons it.
 ///
-/// Except for offers, a `replica` from [`FIRST_MIRROR`](crate::FIRST_MIRROR) up is a mirror.
+/// In a read or a probe, a `replica` from [`FIRST_MIRROR`](crate::FIRST_MIRROR) up is a mirror.
 pub enum Output<C> {
     Reply(C, ReplyBody),
     Receipts(Receipts<C>),
@@ -144,24 +144,20 @@ pub enum Output<C> {
     Probe {
         replica: usize,
     },
-    /// Answer with `handle_block`, and `handle_stream_ended`.
-    Follow {
+    /// Answer with `handle_slice`, and `handle_stream_ended`.
+    Watch {
         stream: StreamId,
         replica: usize,
-        request: pb::FollowRequest,
+        opening: Vec<pb::Interest>,
     },
-    /// Answer with `handle_accounts`, and `handle_accounts_loaded` or `handle_stream_ended`.
-    LoadAccounts {
-        stream: StreamId,
-        replica: usize,
-        request: pb::AccountsRequest,
-    },
+    /// On the stream of watches that was opened last.
+    Interest(pb::Interest),
     /// Answer with `handle_grant`, and `handle_stream_ended`.
     OpenOffers {
         stream: StreamId,
         replica: usize,
     },
-    /// On the stream that was opened last.
+    /// On the stream of offers that was opened last.
     Offer(pb::Offered),
     /// For that peer's `handle_bulletin`. It may be lost.
     Bulletin(u32, pb::Bulletin),
@@ -203,8 +199,9 @@ pub struct Figures {
     pub peers: usize,
     pub listeners: usize,
     pub reads: usize,
+    /// Those that it watches.
     pub accounts: usize,
-    pub accounts_loaded: bool,
+    pub mailboxes: usize,
     pub usable_replicas: usize,
     pub feed_from: Option<usize>,
     pub offers_to: Option<usize>,

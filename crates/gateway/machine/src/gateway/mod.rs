@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use tally_api::{Answer, Cause, Refusal, ReplyBody, Response, pb};
 use tally_pool_link::Event;
 use tally_proof::Batcher;
-use tally_protocol::{Intent, Keyring, PublicKey, SealingKey};
+use tally_protocol::{AccountId, Intent, Keyring, PublicKey, SealingKey};
 
 use self::intake::Intake;
 use crate::{
     Caller, Client, Config, Figures, JournalWrite, Output, ReadId, ReadKind, RosterAnswer,
     StreamId, Unfit, Verdicts,
+    accounts::key_of,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
@@ -219,7 +220,7 @@ impl<C: Caller> Gateway<C> {
         (self.jobs).journal_written(self.chain.as_ref(), &mut self.out);
     }
 
-    /// Part of a block has arrived.
+    /// Part of a slice has arrived.
     pub fn handle_feed_bytes(&mut self, now: Instant, stream: StreamId) {
         self.feed.bytes_came(now, stream);
     }
@@ -231,7 +232,7 @@ impl<C: Caller> Gateway<C> {
     /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
     pub fn handle_stream_ended(&mut self, now: Instant, stream: StreamId, leader: Option<u32>) {
         self.out.now = now;
-        self.feed.stream_ended(now, stream);
+        self.feed.stream_ended(stream, &mut self.out);
         self.offers.stream_ended(now, stream, leader);
         self.steer();
     }
@@ -252,6 +253,7 @@ impl<C: Caller> Gateway<C> {
             self.offers.next_opening(),
             (self.offers.more_spare_at(self.out.now)).filter(|_| self.jobs.holds_large()),
             self.next_take_up,
+            self.out.watches.next_interest(),
         ];
         others
             .into_iter()
@@ -297,16 +299,19 @@ impl<C: Caller> Gateway<C> {
             (self.listeners).refuse_some(&mut self.out, &refusal, LISTENERS_MOVED);
         }
         self.steer();
+        self.sort_waiting_calls();
         self.intake.tick(now, self.out.reads.is_outage());
         if self.intake.is_behind(now) {
             self.out.backlog.prolong(now);
         }
         self.out.tick();
         self.out.reads.feel(self.pressure(now));
-        let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
         self.jobs.peers.stand(now, self.fitness.standing(now));
-        self.jobs.peers.tick(now, &self.keyring.network(), accounts);
+        (self.jobs.peers).tick(now, &self.keyring.network(), |account, time| {
+            self.out.watches.accounts.keep(now, *account, time);
+            self.chain.as_ref()?.accounts.get(account)
+        });
         self.out.reads.take_back(now);
         self.end_waiting_reads(now);
         if let Some(chain) = &self.chain {
@@ -319,6 +324,7 @@ impl<C: Caller> Gateway<C> {
             self.jobs.advance(chain, &mut self.out);
         }
         self.listeners.tick(self.chain.as_ref(), &mut self.out);
+        self.out.watches.tick(now, self.chain.as_mut());
     }
 
     /// A caller that is sent away tries every other gateway, so that is done only if one may do better.
@@ -374,6 +380,9 @@ impl<C: Caller> Gateway<C> {
             return Some(output);
         }
         self.run_lanes();
+        if let Some(interest) = self.out.watches.poll(now) {
+            return Some(Output::Interest(interest));
+        }
         if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
             && let room = [room, self.offers.spare_room(now)]
             && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)
@@ -415,6 +424,11 @@ impl<C: Caller> Gateway<C> {
         self.jobs.holding(&intent).is_some() || self.jobs.peers.keep(&intent)
     }
 
+    /// The account's nonce at the tip, while it is watched.
+    pub fn nonce_of(&self, account: &AccountId) -> Option<u64> {
+        Some(self.chain.as_ref()?.accounts.get(&key_of(account))?.nonce)
+    }
+
     fn is_full(&self, now: Instant) -> bool {
         self.jobs.admission.has_window()
             || self.intake.sheds_jobs()
@@ -431,7 +445,6 @@ impl<C: Caller> Gateway<C> {
     }
 
     pub fn figures(&self, now: Instant) -> Figures {
-        let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         Figures {
             height: self.chain.as_ref().map(Chain::height),
             unfit: self.fitness.unfit(),
@@ -440,8 +453,8 @@ impl<C: Caller> Gateway<C> {
             obstacle: self.jobs.lasting_obstacle(self.chain.as_ref(), now),
             listeners: self.listeners.len(),
             reads: self.out.reads.len(),
-            accounts: accounts.map_or(0, |it| it.len()),
-            accounts_loaded: accounts.is_some_and(|it| it.is_whole()),
+            accounts: self.out.watches.accounts.len(),
+            mailboxes: self.out.watches.tags.len(),
             usable_replicas: self.replicas.usable().len(),
             feed_from: self.feed.source(),
             offers_to: self.offers.target(),
@@ -471,8 +484,8 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn steer(&mut self) {
-        let notes = self.listeners.need_notes(self.out.now);
-        (self.feed).steer(self.chain.as_ref(), &self.replicas, notes, &mut self.out);
+        let height = self.chain.as_ref().map(Chain::height);
+        self.feed.steer(height, &self.replicas, &mut self.out);
         self.offers.steer(&self.replicas, &mut self.out);
     }
 

@@ -166,13 +166,14 @@ impl Footing {
         is_in_time: true,
     };
 
-    /// An account with no row, in an outage. Its jobs are proved, but neither sent nor promised.
-    pub const BLIND: Self = Self {
-        lineage: Lineage::Owners,
-        is_moving: false,
-        is_sure: false,
-        is_in_time: true,
-    };
+    /// While the account has no row. A job on that is proved, but neither sent nor promised.
+    pub fn blind(self) -> Self {
+        Self {
+            lineage: self.lineage.min(Lineage::Owners),
+            is_sure: false,
+            ..self
+        }
+    }
 
     /// Either of two copies of a parent will do, but a promise rests on one of them alone.
     pub fn or(self, other: Self) -> Self {

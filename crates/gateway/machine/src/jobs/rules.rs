@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
-use tally_api::{Call, Cause, Refusal};
+use tally_api::{Cause, Refusal};
 use tally_pool_link::{self as pool, COMMIT_MARGIN, Command, Start};
 use tally_proof::Batcher;
 use tally_protocol::{Batch, MAX_BATCH_BYTES, Rejection};
@@ -19,11 +19,9 @@ use super::{
 };
 use crate::{
     Caller,
-    accounts::State,
     chain::Chain,
     limits::{ATTEMPTS, ORPHAN_WAIT, SMALLEST_FULL_BATCH_BYTES},
     outbox::{Outbox, Purpose},
-    reads::too_many_reads,
 };
 
 enum Ground {
@@ -32,7 +30,7 @@ enum Ground {
     On(Footing),
     /// The account has passed its nonce, or reached it in another state.
     Gone,
-    /// The copy of the accounts is not whole yet.
+    /// The account has no row yet.
     Unknown,
 }
 
@@ -62,9 +60,8 @@ impl<C: Caller> Jobs<C> {
             return Ground::Next;
         }
         let (account, nonce) = job.slot();
-        let unopened = (job.account == Account::Unopened).then_some(State::UNOPENED);
-        let state = chain.accounts.get(&account).or(unopened);
-        match state {
+        match chain.accounts.get(&account) {
+            None => Ground::Unknown,
             Some(state) if nonce <= state.nonce => Ground::Gone,
             Some(state) if nonce - 1 == state.nonce => {
                 match state.has(&job.intent.old_commitment) {
@@ -72,14 +69,13 @@ impl<C: Caller> Jobs<C> {
                     false => Ground::Gone,
                 }
             }
-            _ => {
-                let parents = self.table.parents(&job.intent);
-                match parents.fold(Footing::NONE, |best, (_, it)| best.or(it.footing)) {
-                    it if it.lineage == Lineage::Broken && state.is_none() => Ground::Unknown,
-                    it => Ground::On(it),
-                }
-            }
+            Some(_) => Ground::On(self.parents_footing(job).unwrap_or(Footing::NONE)),
         }
+    }
+
+    fn parents_footing(&self, job: &Job<C>) -> Option<Footing> {
+        let parents = self.table.parents(&job.intent);
+        parents.map(|(_, it)| it.footing).reduce(Footing::or)
     }
 
     /// Its parent is neither in the table nor in a block, and the tip is fresh enough to show that.
@@ -107,12 +103,13 @@ impl<C: Caller> Jobs<C> {
                 Footing::FIRM
             }
             Ground::Unknown => {
-                let is_new = std::mem::replace(&mut job.account, Account::Asked) != Account::Asked;
-                let request = Call::Account(job.intent.account()).at_least(chain.height());
-                return match is_new && !out.ask(job.client, request, Purpose::Job(id)) {
-                    true => Err(Ending::Refuse(too_many_reads())),
-                    false => Ok(()),
-                };
+                job.account = Account::Awaited;
+                self.rowless.insert((job.slot().0, id));
+                let footing = self.parents_footing(&self.table[id]);
+                match footing.unwrap_or(Footing::FIRM) {
+                    it if it.lineage > Lineage::Broken && self.proves_blind() => it.blind(),
+                    _ => return Ok(()),
+                }
             }
             Ground::On(footing) if footing.lineage > Lineage::Broken => footing,
             Ground::On(_) if job.footing.lineage == Lineage::Broken => return Ok(()),
@@ -125,6 +122,7 @@ impl<C: Caller> Jobs<C> {
             // A child dies with its parent.
             Ground::Gone | Ground::On(_) => return Err(Ending::Decided),
         };
+        let job = &self.table[id];
         let (parents, must_be_held) = (footing.lineage, job.must_be_held(footing));
         if let Some(refusal) = spoiled(chain, job) {
             return self.prove_again(out, id, refusal);
@@ -357,10 +355,10 @@ impl<C: Caller> Jobs<C> {
         job.stage = Stage::waiting(None, not_before);
         job.footing.lineage = job.footing.lineage.min(Lineage::Owners);
         job.footing.is_moving = false;
-        if job.account == Account::Asked {
+        if job.account == Account::Awaited {
             job.account = Account::Unknown;
         }
-        self.insert(out.now, job);
+        self.insert(out, job);
     }
 
     /// The next batch, with parents before their children. Large jobs keep to the `spare` part of the `room`.

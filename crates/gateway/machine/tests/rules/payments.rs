@@ -320,9 +320,8 @@ fn a_revoked_keys_proof_never_reaches_the_log() {
 }
 
 #[test]
-fn payments_go_through_before_the_copy_of_the_accounts_is_whole() {
+fn payments_go_through_from_the_first_block_and_cost_no_read() {
     let mut world = World::starting(TestNetwork::default());
-    world.snapshot_time = Duration::from_secs(5);
     let known = world.chain(1, 3);
     world.commit_elsewhere(&known[0]);
     world.ledger.close(1);
@@ -334,13 +333,12 @@ fn payments_go_through_before_the_copy_of_the_accounts_is_whole() {
         world.prove(&new),
         world.prove(&world.chain(3, 2)[1]),
     ];
-    world.run(4500);
-    assert!(!world.figures().accounts_loaded);
+    world.run(400);
     world.receipt(&phones[0], &known[1]);
     world.receipt(&phones[1], &new);
+    assert_eq!(world.reads(), 0);
+    world.run(4100);
     assert!(phones[2].is_pending());
-    // The snapshot is older than the feed's word, and must not undo it.
-    world.run(1000);
     let (phone, reads) = (world.prove(&known[2]), world.reads());
     world.run(400);
     world.receipt(&phone, &known[2]);
@@ -361,7 +359,7 @@ fn a_job_that_committed_during_a_gap_in_the_feed_gets_its_receipt() {
     world.replicas[source].is_cut = true;
     world.run(900);
     world.receipt(&phone, &intent);
-    assert!(world.figures().accounts_loaded);
+    assert_eq!(world.gateway.nonce_of(&intent.account()), Some(1));
 }
 
 #[test]
@@ -379,7 +377,7 @@ fn a_job_that_committed_during_a_gap_in_the_feed_is_not_called_accepted_after_it
     world.change_leader(1);
     let source = world.figures().feed_from.unwrap();
     world.replicas[source].is_cut = true;
-    world.snapshot_time = Duration::from_secs(5);
+    world.rows_are_frozen = true;
     (world.replicas.iter_mut()).for_each(|it| it.delay = Duration::from_millis(50));
     while world.figures().height == Some(before) {
         world.run(1);
@@ -389,7 +387,9 @@ fn a_job_that_committed_during_a_gap_in_the_feed_is_not_called_accepted_after_it
         phones.push(world.prove(&intent));
         world.run(20);
     }
-    world.run(900);
+    world.run(500);
+    world.rows_are_frozen = false;
+    world.run(400);
     for phone in &phones {
         assert!(world.receipt(phone, &intent) > before);
     }

@@ -117,7 +117,21 @@ impl World {
         }
         (it.inbound.drain(..)).for_each(|interest| it.cutter.handle_interest(0, &interest));
         it.poll();
-        while let Some(output) = it.outbound.pop_front() {
+        while let Some(mut output) = it.outbound.pop_front() {
+            if let Output::Slice(_, slice) = &mut output
+                && self.rows_are_frozen
+                && !slice.first_rows.is_empty()
+            {
+                // Its block may go ahead, as it does when the rows are too many for one slice.
+                let ahead = slice.block.take().map(|block| pb::Slice {
+                    block: Some(block),
+                    height: slice.height,
+                    ..pb::Slice::default()
+                });
+                it.outbound.push_front(output);
+                let Some(ahead) = ahead else { break };
+                output = Output::Slice(0, ahead.into());
+            }
             if let Output::Slice(_, slice) = &output
                 && self.holds_up(slice, &mut it)
             {
@@ -132,9 +146,6 @@ impl World {
     }
 
     fn holds_up(&mut self, slice: &pb::Slice, follower: &mut Follower) -> bool {
-        if self.rows_are_frozen && !slice.first_rows.is_empty() {
-            return true;
-        }
         if slice.block.is_none() {
             return false;
         }

@@ -11,7 +11,7 @@ use tally_api::{
 use tally_protocol::{
     AccountId, AccountLeaf, AccountProof, Batch, BlockPath, Hash, Header, Intent, ListTree,
     NeverReason, NotePath, Nullifier, Outcome, PublicKey, Receipt, Reference, Rejection,
-    Requirements, SignedHeader, encode,
+    Requirements, SignedHeader, Tag, encode,
     sparse::{self, SparseProof, Value},
     testing::TestNetwork,
 };
@@ -209,6 +209,24 @@ impl Ledger {
         }
     }
 
+    /// All of a mailbox's.
+    pub fn notes(&self, tag: Tag) -> impl Iterator<Item = LedgerNote> {
+        self.blocks.iter().flat_map(move |block| {
+            let outputs = block.intents.iter().flat_map(Intent::outputs).zip(0..);
+            let own = outputs.filter(move |(output, _)| output.tag == tag);
+            own.map(move |(output, index)| LedgerNote {
+                commitment: output.commitment,
+                tag,
+                sealed: output.sealed.to_vec().into(),
+                path: NotePath {
+                    height: block.whole.height,
+                    index,
+                    path: block.whole.contents.note_tree.path(index as usize),
+                },
+            })
+        })
+    }
+
     pub fn answer(&self, call: &Call) -> Answer {
         let tip = self.signed(self.height()).clone();
         match call {
@@ -234,32 +252,14 @@ impl Ledger {
                 limit,
                 ..
             } => {
-                let (mut notes, mut blocks, mut left_out) = (Vec::new(), Vec::new(), None);
-                for (block, height) in self.blocks.iter().zip(0..) {
-                    let (first, had) = (block.signed.header.first_position, notes.len());
-                    for (output, index) in
-                        block.intents.iter().flat_map(Intent::outputs).zip(0u32..)
-                    {
-                        let position = first + u64::from(index);
-                        if output.tag != *tag || position < *from_position {
-                        } else if notes.len() == *limit as usize {
-                            left_out.get_or_insert(position);
-                        } else {
-                            let path = note_tree(&block.intents).path(index as usize);
-                            notes.push(LedgerNote {
-                                commitment: output.commitment,
-                                tag: *tag,
-                                sealed: output.sealed.to_vec().into(),
-                                path: NotePath {
-                                    height,
-                                    index,
-                                    path,
-                                },
-                            });
-                        }
-                    }
-                    blocks.extend((notes.len() > had).then(|| self.path(height)));
-                }
+                let position = |it: &LedgerNote| {
+                    self.signed(it.path.height).header.first_position + u64::from(it.path.index)
+                };
+                let mut rest = self.notes(*tag).filter(|it| position(it) >= *from_position);
+                let notes = Vec::from_iter(rest.by_ref().take(*limit as usize));
+                let by_block = notes.chunk_by(|a, b| a.path.height == b.path.height);
+                let blocks = by_block.map(|it| self.path(it[0].path.height)).collect();
+                let left_out = rest.next().as_ref().map(position);
                 let next_position =
                     left_out.unwrap_or(tip.header.next_position().max(*from_position));
                 Answer::Notes(NotesPage {

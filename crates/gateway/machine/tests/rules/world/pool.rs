@@ -103,6 +103,7 @@ impl World {
         self.tell(Event::Outlook(Outlook {
             wait: (is_up && !self.pool.is_empty).then_some(self.pool.wait),
             slots: 8,
+            backlog: self.pool.wait,
             height: is_up.then(|| self.ledger.height()),
             delay: self.pool.round_trip
                 + (self.pool.link_free).map_or(Duration::ZERO, |at| at - self.now),

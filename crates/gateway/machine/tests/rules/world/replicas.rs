@@ -1,6 +1,6 @@
 //! Three replicas of one ledger, and the links to them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, Response, pb};
 use tally_gateway_machine::{FIRST_MIRROR, Probed, Read, StreamId, limits::TICK};
