@@ -54,7 +54,9 @@ impl Proved {
 
     /// Whether a network with that least release takes the prover's kernel. Proofs name it from 0.6.0 on.
     pub fn meets_release(&self, least: u16) -> bool {
-        least <= self.release.max(5)
+        /// The last that changed the kernel's rules. Its wallets go on proving for themselves.
+        const KERNEL_RELEASE: u16 = 6;
+        least.min(KERNEL_RELEASE) <= self.release.max(5)
     }
 }
 

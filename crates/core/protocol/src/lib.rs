@@ -76,8 +76,8 @@ pub use tier::{Fee, Tier, TierCertificate, TierGrant, Tiers};
 pub use transaction::{Reference, Transaction};
 pub use wire::{DecodeError, decode, encode};
 
-/// This program's release, 0.6.0, as [`Register::least_release`] counts it.
-pub const RELEASE: u16 = 6;
+/// This program's release, 0.7.0, as [`Register::least_release`] counts it.
+pub const RELEASE: u16 = 7;
 
 /// The version of the rules that new blocks, transactions and networks follow.
 pub const VERSION: u8 = 2;

@@ -108,13 +108,15 @@ impl Applier {
     }
 
     fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
+        // The cutter lets go of the old state, whose memory the new one needs.
+        self.driver.interrupt_feeds();
         let restored =
             (self.checkpoints).install(&self.driver.serving, &mut self.ledger, staging)?;
         let tip = restored.tip(&self.driver.keyring);
         self.ledger = restored.ledger;
         (self.driver).tell_progress(|machine, now| machine.handle_installed(now, &tip.view));
         // No block is attested until this thread has applied another, so these two keep their place.
-        self.driver.feed.interrupt();
+        self.driver.interrupt_feeds();
         _ = self.driver.events.send(Event::Installed(tip));
         restored.checkpoint.context("a checkpoint has a position")
     }

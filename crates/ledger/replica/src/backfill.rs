@@ -70,6 +70,7 @@ pub struct Backfill {
     pub verifier: Arc<Verifier>,
     pub archive: Arc<Archive>,
     pub serving: Arc<Serving>,
+    pub leader: Box<dyn Fn() -> Option<u32> + Send + Sync>,
     pub set_aside: Option<SetAside>,
     /// A mirror has deleted the blocks before this one.
     pub oldest_wanted: Arc<AtomicU64>,
@@ -113,7 +114,7 @@ impl Backfill {
                 continue;
             };
             // The leader's link is the busiest.
-            let leader = self.serving.feed.leader();
+            let leader = (self.leader)();
             peers.sort_by_key(|index| Some(*index) == leader);
             let peer = peers[failures % peers.len()];
             match self
@@ -472,6 +473,7 @@ mod tests {
             None,
         ));
         let backfill = Arc::new(Backfill {
+            leader: Box::new(|| None),
             verifier: Arc::new(Verifier::new(genesis.clone())),
             archive: Arc::new(archive.unwrap()),
             serving,

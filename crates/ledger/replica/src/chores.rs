@@ -126,7 +126,7 @@ impl Chores {
             }
             // The process stays up, to show its alarm and to go on storing the log for the others.
             Output::Diverged => {
-                driver.feed.interrupt();
+                driver.interrupt_feeds();
                 (self.running).push(async move { consensus.hand_over().await }.boxed());
             }
             _ => unreachable!("the driver carries out the rest itself"),

@@ -24,6 +24,10 @@ use tokio::sync::{Notify, mpsc, watch};
 use crate::{
     apply::Step,
     backfill,
+    feed::{
+        Feed,
+        cutter::{Cutter, Input},
+    },
     machine::{Output, Replica, Sender, Tip},
     publish::Event,
     rules::StreamId,
@@ -34,6 +38,8 @@ use crate::{
 pub struct Driver {
     #[deref(forward)]
     pub serving: Arc<Serving>,
+    pub headers: Feed,
+    pub cutter: Cutter,
     pub stash: Stash,
     pub store: OnceLock<Arc<tally_history::Store>>,
     /// The machine bounds what is in each of these.
@@ -66,13 +72,14 @@ pub struct StreamNews {
 pub struct Work {
     pub steps: blocking::Receiver<Step>,
     pub events: blocking::Receiver<Event>,
+    pub cuts: blocking::Receiver<Input>,
     pub chores: mpsc::UnboundedReceiver<Output>,
 }
 
 impl Driver {
     pub fn new(index: u32, tip: Arc<Tip>) -> (Arc<Self>, Work) {
         let (steps, events) = (blocking::channel(), blocking::channel());
-        let chores = mpsc::unbounded_channel();
+        let (chores, (cutter, cuts)) = (mpsc::unbounded_channel(), Cutter::new());
         let help = "From learning of a committed close to sending its block to the gateways";
         let driver = Self {
             state: Mutex::new(State {
@@ -81,6 +88,8 @@ impl Driver {
                 streams_opened: 0,
             }),
             serving: Serving::new(tip),
+            headers: Feed::default(),
+            cutter,
             stash: Stash::default(),
             store: OnceLock::new(),
             steps: steps.0,
@@ -93,6 +102,7 @@ impl Driver {
         let work = Work {
             steps: steps.1,
             events: events.1,
+            cuts,
             chores: chores.1,
         };
         (Arc::new(driver), work)
@@ -148,17 +158,29 @@ impl Driver {
                 tell_stream(stream, &|it| it.ended = Some(why.clone()));
             }
             Output::Apply(block) => _ = self.steps.send(Step::Apply(block)),
-            Output::Attested(attested) => {
-                self.feed.send(&attested);
+            Output::Attested(attested, for_feeds) => {
+                let view = &attested.block.view;
+                // First, so that the cutter has every block of which a caller can have heard here.
+                (self.cutter).tell(Input::Block(for_feeds.clone(), view.clone()));
+                self.headers.send(&for_feeds, view);
                 let took = now - attested.block.closed.seen_at;
                 self.close_to_feed.observe(took.as_secs_f64());
                 _ = self.events.send(Event::Attested(attested));
             }
-            Output::PassedOver => self.feed.interrupt(),
+            Output::PassedOver => self.interrupt_feeds(),
             Output::Permit(permit) => self.set_permit(permit),
-            Output::EndFeeds => self.feed.end_streams(),
+            Output::EndFeeds => {
+                self.headers.end_streams();
+                self.cutter.tell(Input::EndStreams);
+            }
             chore => _ = self.chores.send(chore),
         }
+    }
+
+    /// Ends every stream and forgets every block, since the next will not follow the last.
+    pub fn interrupt_feeds(&self) {
+        self.headers.interrupt();
+        self.cutter.tell(Input::Gap);
     }
 
     /// It must be [closed](Self::close_stream).

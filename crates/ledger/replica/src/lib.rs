@@ -7,7 +7,7 @@
 //!    every block interval.
 //! 2. `intake` takes committed entries, and checks those that another replica proposed.
 //! 3. `apply` has the ledger judge the block at its close, and signs the header.
-//! 4. `peers` trades signatures. With a majority's, the block goes to the `feed`.
+//! 4. `peers` trades signatures. With a majority's, the block goes to the `feed`, which cuts it for each gateway.
 //! 5. `publish` puts it in the archive and makes it the tip that `reads` answer from, by [`Answers`].
 //!
 //! `checkpoint`, `backfill` and `history` work behind these.
@@ -48,12 +48,11 @@ pub mod wire {
 }
 
 pub use chores::recall_headers;
-pub use feed::{Feed, summarize};
+pub use feed::{Feed, LedgerState, accounts_page, summarize};
 pub use logged::LoggedBlocks;
 pub use machine::Tip;
 pub use reads::{Answers, Failure};
 pub use restore::{BEHIND, StartOver, mark_restored, read_record};
 pub use run::run;
-pub use service::accounts_page;
 pub use settings::Settings;
 pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER, LOG, reading};

@@ -26,9 +26,11 @@ use crate::{
     checkpoint::{CheckpointStore, Schedule},
     chores::Chores,
     driver::Driver,
+    feed::{cutter, service::Feeds},
     foreign, history,
     intake::Intake,
     links::{self, Links},
+    machine::Replica,
     mirror::source::{self, VotersOnly},
     offers::Offers,
     peers,
@@ -37,7 +39,7 @@ use crate::{
     register::Registrar,
     restore::{self, Joined, Restore, StartOver},
     salvage::SetAside,
-    service::{self, Service, Voter},
+    service::{self, Service},
     storage::{self, LogFault, Storage},
 };
 
@@ -242,6 +244,10 @@ async fn start(
         folder.tls.clone(),
         new_terms,
     );
+    stages.thread("cut", move || {
+        cutter::run(&work.cuts);
+        Ok(())
+    });
     stages.thread("publish", move || publisher.run(&work.events));
     let (stop, stopped) = (stages.stop.clone(), driver.clone());
     tokio::spawn(async move {
@@ -249,6 +255,7 @@ async fn start(
         stopped.store.get().inspect(|store| store.close());
         _ = stopped.steps.send(Step::Stop);
         _ = stopped.events.send(Event::Stop);
+        stopped.cutter.tell(cutter::Input::Stop);
     });
     let (tip, synced, log) = (driver.tip.subscribe(), archive.clone(), consensus.clone());
     stages.thread("checkpoint", move || {
@@ -256,7 +263,9 @@ async fn start(
         Ok(synced.sync()?)
     });
 
+    let asked = driver.clone();
     let backfill = Backfill {
+        leader: Box::new(move || asked.ask(Replica::leader)),
         verifier: verifier.clone(),
         archive: archive.clone(),
         serving: driver.serving.clone(),
@@ -301,13 +310,14 @@ async fn start(
     for first in amendments::read(&folder.path().join(amendments::OPENING))? {
         stages.task(registrar.clone().open(first));
     }
+    let feeds = Feeds {
+        driver: driver.clone(),
+        restore: restore.clone(),
+    };
     let service = Service {
-        serving: driver.serving.clone(),
-        voter: Some(Voter {
-            offers,
-            registrar: registrar.clone(),
-            restore: restore.clone(),
-        }),
+        offers,
+        registrar: registrar.clone(),
+        feeds: feeds.clone(),
     };
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(
@@ -327,6 +337,7 @@ async fn start(
             &[Role::Replica, Role::Mirror],
         )
         .service(service.into_server(), service::CALLERS)
+        .service(feeds.into_server(), service::CLIENTS)
         .service(restore.service(), restore::CALLERS)
         .service(restore.witness_service(), restore::WITNESSES)
         .service(roster.service(), tally_node::roster::CALLERS)

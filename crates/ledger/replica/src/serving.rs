@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
 use tally_api::{Cause, Refusal};
+use tally_node::metrics::{self, Counter};
 use tally_protocol::Keyring;
 use tokio::sync::watch;
 
 use crate::{
     driver::time_since_boot,
-    feed::Feed,
     machine::{Permit, Tip},
 };
 
@@ -17,7 +17,6 @@ pub struct Serving {
     /// What reads are answered from.
     pub tip: watch::Sender<Arc<Tip>>,
     pub keyring: Keyring,
-    pub feed: Feed,
     permit: RwLock<Permit>,
     /// The time since the boot.
     started: Duration,
@@ -28,7 +27,6 @@ impl Serving {
         Arc::new(Self {
             keyring: tip.keyring.clone(),
             tip: watch::Sender::new(tip),
-            feed: Feed::default(),
             permit: RwLock::default(),
             started: time_since_boot(),
         })
@@ -69,4 +67,9 @@ impl Serving {
     pub fn empty_tip(&self) {
         self.tip.send_modify(|tip| *tip = tip.emptied());
     }
+}
+
+pub fn sent_bytes(purpose: &str) -> Counter {
+    let help = "Bytes sent beside the log's, by what they were for";
+    metrics::counter_with("sent_bytes", help, &[("purpose", purpose)])
 }

@@ -166,6 +166,16 @@ impl View {
         account.map(|account| account.state)
     }
 
+    /// For each prefix, the account whose id starts with it. Of two such, which take 2^64 hashes to
+    /// make, it is the lower.
+    pub fn accounts_by_prefix(
+        &self,
+        prefixes: &[[u8; 16]],
+    ) -> Vec<Option<(AccountId, AccountLeaf)>> {
+        let found = self.0.accounts.get_by_prefix(prefixes).into_iter();
+        (found.map(|it| it.map(|account| (AccountId(account.id), account.state)))).collect()
+    }
+
     /// The accounts whose ids are `first` or higher, by rising id.
     pub fn accounts_from(
         &self,

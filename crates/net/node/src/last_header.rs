@@ -6,7 +6,10 @@
 use std::{fs, path::PathBuf, sync::Arc};
 
 use parking_lot::Mutex;
-use tally_api::{adopt_charter, charter_bytes, pb::FollowRequest};
+use tally_api::{
+    adopt_charter, charter_bytes,
+    pb::{FollowRequest, Opening},
+};
 use tally_protocol::{CheckedHeader, Keyring, SignedHeader, decode, encode};
 use tally_timing::READING_LIFE;
 use tokio::{task::spawn_blocking, time::sleep};
@@ -57,14 +60,22 @@ impl LastHeader {
         }
     }
 
+    pub fn shown_in_opening(&self, opening: Opening, keyring: &Keyring) -> Opening {
+        Opening {
+            last_header: self.bytes().unwrap_or_default().into(),
+            charter: charter_bytes(keyring),
+            ..opening
+        }
+    }
+
     /// What a request shows, if a majority has attested it. The keys may be among what the replica has
     /// lost, so a later charter than its own counts. An earlier one would revive replaced keys.
-    pub fn shown_by(request: &FollowRequest, keyring: &Keyring) -> Option<CheckedHeader> {
-        check(&request.last_header, keyring).or_else(|| {
+    pub fn shown_by(opening: &Opening, keyring: &Keyring) -> Option<CheckedHeader> {
+        check(&opening.last_header, keyring).or_else(|| {
             let theirs = keyring.afresh();
-            adopt_charter(&theirs, &request.charter).ok()?;
+            adopt_charter(&theirs, &opening.charter).ok()?;
             let is_later = theirs.charter_serial() > keyring.charter_serial();
-            check(&request.last_header, &theirs).filter(|_| is_later)
+            check(&opening.last_header, &theirs).filter(|_| is_later)
         })
     }
 

@@ -12,11 +12,11 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
-use tally_api::pb::BlockSummary;
 use tally_archive::Archive;
 use tally_consensus::ReplicaSet;
 use tally_protocol::{Attestation, Charter, Hash, SignedHeader, SigningKey, decode, encode};
 use tally_timing::HICCUP;
+use tally_watch::{Block, Contents};
 
 use super::{AppliedBlock, AttestedBlock, Output, Replica, paced_from};
 use crate::{
@@ -78,7 +78,7 @@ pub struct Attesting {
     signed: u64,
     /// Peers' attestations that `quorum` has yet to be given, by height and signer.
     early: BTreeMap<(u64, u8), (Hash, Attestation)>,
-    quorum: Quorum<(AppliedBlock, BlockSummary)>,
+    quorum: Quorum<(AppliedBlock, Contents)>,
     /// Each peer's unproved blocks by its last answer, and whether the one before began there too.
     unproved: BTreeMap<u32, (Range<u64>, bool)>,
     /// An unproved block, and the peers that have gone past it and kept no attestation.
@@ -124,7 +124,7 @@ impl Replica {
         }
     }
 
-    pub fn handle_applied(&mut self, now: Duration, block: AppliedBlock, summary: BlockSummary) {
+    pub fn handle_applied(&mut self, now: Duration, block: AppliedBlock, summary: Contents) {
         self.follow_members(now, &block.view);
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
         let Signed { hash, own, .. } = self.attesting.own[&header.height];
@@ -272,17 +272,14 @@ impl Replica {
                 header,
                 attestations,
             };
-            let summary = BlockSummary {
+            let for_feeds = Block {
+                height: block.view.height(),
                 header: encode(&signed).into(),
                 leader,
-                ..summary
+                contents: summary,
             };
-            self.outputs
-                .push_back(Output::Attested(Box::new(AttestedBlock {
-                    block,
-                    signed,
-                    summary,
-                })));
+            let attested = AttestedBlock { block, signed };
+            (self.outputs).push_back(Output::Attested(attested.into(), for_feeds.into()));
         }
     }
 

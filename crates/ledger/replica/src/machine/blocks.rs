@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use tally_api::pb::BlockSummary;
 use tally_archive::{Archive, NewBlock};
 use tally_consensus::{Location, Position};
 use tally_ledger::{Applied, ApplyError, Ledger, View};
@@ -39,8 +38,6 @@ pub struct AppliedBlock {
 pub struct AttestedBlock {
     pub block: AppliedBlock,
     pub signed: SignedHeader,
-    /// For the feed.
-    pub summary: BlockSummary,
 }
 
 /// An attested block, the state after it, and an archive that has been given it.

@@ -15,7 +15,7 @@ mod members;
 mod permit;
 mod streams;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tally_api::{Refusal, pb::Grant};
@@ -56,8 +56,9 @@ pub enum Output {
     EndStream(StreamId, Refusal),
     /// Answer with [`Replica::handle_signed`] and then [`Replica::handle_applied`], in order.
     Apply(ClosedBlock),
-    /// Send it to the feed, archive it, and answer with [`Replica::handle_published`], in order.
-    Attested(Box<AttestedBlock>),
+    /// Give the second to the feeds, archive the first, and answer with [`Replica::handle_published`],
+    /// in order.
+    Attested(Box<AttestedBlock>, Arc<tally_watch::Block>),
     /// A block can have no proof, so the next `Attested` will not follow the last.
     PassedOver,
     /// Send a peer its [`Replica::probe`], which asks for its [`Replica::progress`], and answer

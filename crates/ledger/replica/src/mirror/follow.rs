@@ -1,10 +1,9 @@
-//! A mirror's two streams from a replica: whole blocks for its ledger, and the feed for its gateways.
+//! A mirror's stream of whole blocks from a replica.
 
 use std::{mem, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use tally_api::{adopt_charter, pb::replica_client::ReplicaClient};
 use tally_proof::Verifier;
 use tally_protocol::{CheckedHeader, Entry, Hash, Header, decode, entries_hash};
 use tally_timing::{HICCUP, RESTART, RETRY_PAUSE};
@@ -15,7 +14,7 @@ use tokio::{
 };
 use tonic::transport::Channel;
 
-use super::{Driver, LeftBehind, Mirror, Relay, replay::Step};
+use super::{Driver, LeftBehind, Mirror, replay::Step};
 use crate::{
     links::Links,
     wire::{BlockHashRequest, BlocksRequest, mirroring_client::MirroringClient},
@@ -183,26 +182,4 @@ impl Follower {
 fn verify(verifier: &Verifier, entries: Vec<Bytes>) -> Result<Vec<Entry>> {
     let check = |entry| Ok(verifier.verify_entry_bytes(entry)?.into_inner());
     entries.into_iter().map(check).collect()
-}
-
-pub(super) async fn relay_feed(driver: Arc<Driver>, links: Links) -> Result<()> {
-    let mut relay = Relay::default();
-    loop {
-        let source = driver.next_source(None).await?;
-        let relayed = relay_from(&driver, links.to(source)?, &mut relay);
-        driver.stream_from(source, relayed).await?;
-    }
-}
-
-async fn relay_from(driver: &Driver, source: Channel, relay: &mut Relay) -> Result<()> {
-    let mut client = tally_node::client!(ReplicaClient, source);
-    let (feed, mut summaries) = (
-        &driver.serving.feed,
-        client.follow(relay.request()).await?.into_inner(),
-    );
-    while let Some(mut summary) = summaries.message().await? {
-        adopt_charter(&driver.serving.keyring, &mem::take(&mut summary.charter))?;
-        relay.pass_on(feed, driver.check(&summary.header)?, summary);
-    }
-    Ok(())
 }

@@ -84,6 +84,11 @@ impl Mirror {
         }
     }
 
+    pub fn leader(&self) -> Option<u32> {
+        let leads = |(_, it): &(_, &Replica)| it.leads && it.height.is_some();
+        self.replicas.iter().find(leads).map(|(index, _)| *index)
+    }
+
     /// Call it before the question leaves.
     pub fn ask(&self, now: Duration) -> Question {
         let height = self.tip.height;

@@ -1,13 +1,12 @@
-//! The mirror process: a copy of the ledger that has no vote, and serves the gateways of its zone.
+//! The mirror process: a copy of the ledger that has no vote, and answers the reads of its zone's gateways.
 //!
-//! [`Mirror`] makes every decision. `follow` takes blocks from a replica and passes on its feed, `replay`
+//! [`Mirror`] makes every decision. `follow` takes blocks from a replica, `replay`
 //! runs them through a ledger of its own, and the replica's `reads` answer from the result.
 //! `source` is the replica's end.
 
 mod data;
 mod follow;
 mod machine;
-mod relay;
 mod replay;
 pub(crate) mod source;
 
@@ -30,7 +29,6 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 pub use self::machine::{ASK_EVERY, Lease, LeftBehind, Mirror, Question};
-pub use self::relay::Relay;
 pub use self::replay::{Diverged, replay};
 use self::{data::Data, follow::Follower};
 use crate::{
@@ -42,7 +40,7 @@ use crate::{
     reads::Reads,
     rules::{Behind, STALLED_AFTER, Stall},
     run::Stages,
-    service::{self, Service},
+    service,
     serving::Serving,
     storage,
     wire::{LeaseRequest, mirroring_client::MirroringClient},
@@ -117,10 +115,6 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<()> {
         most_replayed: settings.checkpoint_blocks.saturating_mul(2),
     };
     stages.task(follower.run(Links::to_any_chain(folder)));
-    stages.task(follow::relay_feed(
-        driver.clone(),
-        Links::to_any_chain(folder),
-    ));
 
     let checkpoints = Arc::new(CheckpointStore::new(data.checkpoints));
     let (events, unpublished) = std::sync::mpsc::sync_channel(QUEUED_BLOCKS);
@@ -144,7 +138,9 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<()> {
         checkpoints.write_without_log(orders, tip, &synced)
     });
 
+    let asked = driver.clone();
     let backfill = Backfill {
+        leader: Box::new(move || asked.machine.lock().leader()),
         verifier,
         archive: archive.clone(),
         serving: serving.clone(),
@@ -164,13 +160,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<()> {
             driver.status(&archive)
         })
     });
-    let service = Service {
-        serving,
-        voter: None,
-    };
-    let server = InternalServer::new(&folder.tls)
-        .service(service.into_server(), service::CLIENTS)
-        .calls(reads, service::CLIENTS);
+    let server = InternalServer::new(&folder.tls).calls(reads, service::CLIENTS);
     (stages.running).spawn(server.serve(folder.bind()?, stages.stop.clone()));
     Ok(())
 }
@@ -204,9 +194,6 @@ impl Driver {
                     .ok();
             }
             self.tell(|it, now| it.handle_answer(now, replica, asked, lease));
-            if self.serving.serving_tip().is_err() {
-                self.serving.feed.end_streams();
-            }
             next.await;
         }
     }

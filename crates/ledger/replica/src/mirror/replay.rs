@@ -57,7 +57,6 @@ pub fn replay(
     Ok(AttestedBlock {
         block,
         signed: header.signed().clone(),
-        summary: Default::default(),
     })
 }
 

@@ -171,7 +171,7 @@ impl Cluster {
                 node.machine.handle_signed(&block, own);
                 node.machine.handle_applied(now, block, summary);
             }
-            Output::Attested(block) => {
+            Output::Attested(block, _) => {
                 let header = block.signed.check(&self.network.keyring()).unwrap();
                 node.machine.handle_published(header.height);
             }

@@ -70,6 +70,29 @@ impl<L: Leaf> Tree<L> {
         walks.iter().for_each(|walk| walk.at.prefetch_leaves());
     }
 
+    /// For each prefix, the first leaf in memory whose key starts with it.
+    pub fn get_by_prefix(&self, prefixes: &[[u8; 16]]) -> Vec<Option<L>> {
+        let mut found = Vec::with_capacity(prefixes.len());
+        for prefixes in prefixes.chunks(WALKS) {
+            let lowest =
+                |prefix: &[u8; 16]| std::array::from_fn(|at| *prefix.get(at).unwrap_or(&0));
+            let keys: Vec<Key> = prefixes.iter().map(lowest).collect();
+            let (at, depth) = (&self.root.node, 0);
+            let mut walks: Vec<_> = keys.iter().map(|key| Walk { key, at, depth }).collect();
+            descend(&mut walks, Node::prefetch_start);
+            walks.iter().for_each(|walk| walk.at.prefetch_leaves());
+            found.extend(walks.into_iter().map(|Walk { key, at, depth }| {
+                let next = match at {
+                    Node::Bucket(bucket) => bucket.leaves().find(|it| it.key() >= key).copied(),
+                    Node::Pack(pack) => pack.open().get_from(key, depth),
+                    _ => None,
+                };
+                next.filter(|leaf| leaf.key()[..16] == key[..16])
+            }));
+        }
+        found
+    }
+
     /// Looks up sorted keys whose paths are in memory.
     pub fn get_each(&self, keys: &[Key], found: &mut [Option<L>]) {
         let batches = keys.par_chunks(WALKS).zip(found.par_chunks_mut(WALKS));

@@ -301,6 +301,12 @@ impl<L: Leaf> Packed<'_, L> {
         self.find(key, depth).ok().map(|at| self.leaf(at))
     }
 
+    /// The first leaf whose key is `key` or higher.
+    pub fn get_from(&self, key: &Key, depth: usize) -> Option<L> {
+        let (Ok(at) | Err(at)) = self.find(key, depth);
+        (at < self.len()).then(|| self.leaf(at))
+    }
+
     /// Fetches what `get` is likely to read.
     pub fn prefetch_near(&self, key: &Key, depth: usize) {
         let at = even_place(key, depth, self.len());
