@@ -139,7 +139,6 @@ async fn a_payment_in_an_outage_is_not_called_accepted_and_commits_though_its_ph
         .pay(&mut network.account(), &network.account(), 1)
         .await;
     let payment = chain(&network, &mut network.account(), 1).await.remove(0);
-    detail_becomes(&network, "accounts_loaded", |it| it == true).await;
     wait_for_promises(&network).await;
     let replicas = network.nodes_of(Role::Replica);
     replicas.iter().for_each(|it| network.pause(*it).unwrap());
@@ -357,7 +356,6 @@ async fn accept_before_an_outage(network: &Network, payments: &[SignedIntent]) {
 
 /// Has gateway 0 accept the payments behind 8 s of others.
 async fn accept(network: &Network, payments: &[SignedIntent]) {
-    detail_becomes(network, "accounts_loaded", |it| it == true).await;
     wait_for_promises(network).await;
     let (gateway, payee, tip) = (network.gateway(0), network.account(), network.tip().await);
     let others = (0..40).map(|_| network.account().payment(&tip, &payee, 1));

@@ -22,7 +22,10 @@ impl State {
     fn of(row: &AccountRow) -> Self {
         Self {
             nonce: row.nonce(),
-            commitment: *row.commitment.first_chunk().expect("a row has 16 bytes of it"),
+            commitment: *row
+                .commitment
+                .first_chunk()
+                .expect("a row has 16 bytes of it"),
         }
     }
 

@@ -64,7 +64,10 @@ impl Block {
     fn check(headers: &HeaderChecker, cut: pb::Cut) -> Result<Self, DecodeError> {
         let header = (headers.check(decode("header", &cut.header)?)).map_err(malformed)?;
         let notes = Notes::check(&header, &cut)?;
-        let (accepted, changes) = (unpack(&cut.accepted, Hash)?, AccountRow::unpack(&cut.changes)?);
+        let (accepted, changes) = (
+            unpack(&cut.accepted, Hash)?,
+            AccountRow::unpack(&cut.changes)?,
+        );
         let transactions = PartialTree::check(
             &header.transaction_root,
             header.transaction_count,

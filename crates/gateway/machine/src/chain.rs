@@ -234,7 +234,10 @@ impl Chain {
 
     /// Every block after the tip will be complete for it. False if it was live already.
     pub fn start_mailbox(&mut self, tag: Tag) -> bool {
-        let (is_new, from) = (!self.mailboxes.contains_key(&tag), self.tip().next_position());
+        let (is_new, from) = (
+            !self.mailboxes.contains_key(&tag),
+            self.tip().next_position(),
+        );
         self.mailboxes.entry(tag).or_insert(from);
         is_new
     }

@@ -1,7 +1,7 @@
 //! Keeps the stream of slices open to a replica that is well and near.
 //!
 //! One replica is followed at a time, since each must hold all of the gateway's watches. Probes show
-//! within two blocks that it has fallen behind, and the next one resumes where it stopped.
+//! within two blocks that it has fallen behind, or that its slices have, and the next one resumes where it stopped.
 
 use std::time::Instant;
 
@@ -9,7 +9,10 @@ use tally_api::pb::Opening;
 
 use crate::{
     Caller, Output, StreamId,
-    limits::{LONGEST_BLOCK, LONGEST_PROBATION, MOVING_A_WATCH, SILENCE, TICK},
+    limits::{
+        LATE_SLICE, LONGEST_BLOCK, LONGEST_PROBATION, MOVING_A_WATCH, NAMING_A_WATCH, PROBE_PERIOD,
+        SILENCE, TICK,
+    },
     outbox::Outbox,
     replicas::Replicas,
 };
@@ -36,6 +39,8 @@ pub(crate) struct Feed {
     settled_until: Instant,
     /// When its replica was last the one that an even spread gives it.
     last_even: Instant,
+    /// When no replica served. Probes then come back one by one, and its own may be the last.
+    last_outage: Instant,
     /// This gateway's, which spreads the feeds.
     index: usize,
     leader: Option<usize>,
@@ -51,6 +56,7 @@ impl Feed {
             failures: 0,
             settled_until: now,
             last_even: now,
+            last_outage: now,
             index: index as usize,
             leader: None,
         }
@@ -105,12 +111,18 @@ impl Feed {
             self.last_level = now;
         }
         if usable.is_empty() {
+            self.last_outage = now;
             return;
         }
-        // The block after an outage is large, and a busy server is slow to begin sending it.
-        let patience = match self.failures {
-            0 => SILENCE,
-            _ => LONGEST_BLOCK,
+        let watches = (out.watches.accounts.len() + out.watches.tags.len()) as u32;
+        let patience = match self.source() {
+            // The block after an outage is large, and a busy server is slow to begin sending it.
+            _ if self.failures > 0 => LONGEST_BLOCK,
+            // It leaves once waiting has cost as much as a move would, but not twice in a row.
+            Some(it) if now >= self.settled_until => {
+                SILENCE.min(LATE_SLICE + replicas.delay_to(it) + NAMING_A_WATCH * watches)
+            }
+            _ => SILENCE,
         };
         let bytes_came = self.open.and_then(|open| open.bytes_came);
         let progress = bytes_came.map_or(self.last_level, |at| at.max(self.last_level));
@@ -130,9 +142,9 @@ impl Feed {
             self.last_even = now;
         }
         // A move names every watch again, so one that only evens the spread waits in proportion.
-        let watches = (out.watches.accounts.len() + out.watches.tags.len()) as u32;
         let may_stay = |it: usize| {
             it == best
+                || now < self.last_outage + 2 * PROBE_PERIOD
                 || (now < self.last_even + MOVING_A_WATCH * watches && replicas.is_usable(it))
                 || (now < self.settled_until && replicas.is_usable(it))
                 || (self.has_moved && replicas.serves(it))

@@ -23,7 +23,7 @@ pub const TICK: Duration = HICCUP;
 pub const JOB_BYTES: usize = 2 << 30;
 /// Submitted transactions that are in no batch yet: a quarter of a second at the highest rate.
 pub const SUBMIT_BYTES: usize = 64 << 20;
-/// Jobs that wait for a parent, a block or a replica. Anyone can make those, so they count apart.
+/// Jobs that wait for a parent, a block or a replica's vetting. Anyone can make those, so they count apart.
 pub const WAITING_BYTES: usize = 256 << 20;
 /// What a job takes beyond the bytes that were sent.
 pub const JOB_OVERHEAD_BYTES: usize = 640;
@@ -235,8 +235,12 @@ pub const INTEREST_SPACING: Duration = part(PROOF, 1, 50);
 pub const KEYS_IN_INTEREST: usize = 8 << 10;
 /// A call waits so long for its account's row, which outlasts a round trip to another region.
 pub const ROW_WAIT: Duration = part(tally_timing::REGION_ROUND_TRIP, 2, 1);
-/// Moves that only spread the feeds evenly name at most 10,000 watches a second.
-pub const MOVING_A_WATCH: Duration = Duration::from_micros(100);
+/// A slice is late once another replica has had its block for this long, beyond the way here.
+pub const LATE_SLICE: Duration = part(HICCUP, 3, 2);
+/// About what each watch adds to a move to another replica.
+pub const NAMING_A_WATCH: Duration = Duration::from_micros(1);
+/// Moves that only spread the feeds evenly take at most a hundredth of the time.
+pub const MOVING_A_WATCH: Duration = part(NAMING_A_WATCH, 100, 1);
 
 // What a client gets for nothing, each as the time that it takes to earn one back.
 

@@ -179,16 +179,8 @@ impl Replicas {
         self.judge(now);
     }
 
-    /// For the feed and the snapshot: the usable mirrors, or else the nearest replicas.
-    pub fn preferred(&self) -> &[usize] {
-        match self.mirrors.usable() {
-            [] => &self.nearest,
-            mirrors => mirrors,
-        }
-    }
-
-    pub fn is_usable(&self, server: usize) -> bool {
-        self.usable.contains(&server) || self.mirrors.usable().contains(&server)
+    pub fn is_usable(&self, replica: usize) -> bool {
+        self.usable.contains(&replica)
     }
 
     /// It may be behind, or have no leader, but no probe to it is overdue.
@@ -204,9 +196,8 @@ impl Replicas {
         new <= HICCUP || old > REPLICA_MARGIN.limit(new)
     }
 
-    pub fn serves(&self, server: usize) -> bool {
-        let known = self.all.get(server).or(self.mirrors.all.get(&server));
-        known.is_some_and(|it| it.height().is_some())
+    pub fn serves(&self, replica: usize) -> bool {
+        self.all[replica].height().is_some()
     }
 
     pub fn is_reachable(&self, replica: usize) -> bool {
@@ -377,8 +368,7 @@ impl Replicas {
             self.nearest.retain(|it| self.in_zone.contains(it));
         }
         self.usable.sort_by_key(|index| self.all[*index].delay);
-        let least = self.usable.first().map(|it| self.all[*it].delay_at(now));
-        self.mirrors.judge(now, least);
+        self.mirrors.judge(now);
         let distance = |index: &usize| self.all[*index].distance.round_trip();
         let closest = self.nearest.iter().map(distance).min().unwrap_or_default();
         (self.nearest).retain(|it| distance(it) <= closest + ZONE_ROUND_TRIP);

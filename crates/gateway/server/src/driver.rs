@@ -8,8 +8,8 @@ use tally_api::{Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, ReadKind, Receipts,
-    RosterAnswer, Slice, StreamId, Verdicts,
+    Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, ReadKind, Receipts, RosterAnswer,
+    Slice, StreamId, Verdicts,
     limits::{TICK, WORK_PER_ROUND},
 };
 use tally_node::{NodeFolder, Tls, threads};

@@ -163,10 +163,10 @@ pub(crate) fn show_figures(it: &Figures) {
         "Calls that wait for a note",
         it.listeners,
     );
+    show("gateway_accounts", "Accounts that it watches", it.accounts);
     show(
-        "gateway_accounts",
-        "Accounts that it watches",
-        it.accounts,
+        "gateway_mailboxes",
+        "Mailboxes that it watches",
+        it.mailboxes,
     );
-    show("gateway_mailboxes", "Mailboxes that it watches", it.mailboxes);
 }

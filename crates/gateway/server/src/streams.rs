@@ -6,7 +6,10 @@ use anyhow::Result;
 use http_body_util::BodyExt;
 use tally_api::{
     Refusal, adopt_charter,
-    pb::{self, replica_client::ReplicaClient, tally_client::TallyClient, watches_client::WatchesClient},
+    pb::{
+        self, replica_client::ReplicaClient, tally_client::TallyClient,
+        watches_client::WatchesClient,
+    },
 };
 use tally_gateway_machine::{Slice, StreamId};
 use tally_node::{LastHeader, NodeFolder, Peer, Tls, threads};
@@ -32,7 +35,7 @@ const SLICE_BYTES_IN_PLACE: usize = 1 << 19;
 /// Slices that the machine has not taken yet: the rows of a turn of its own, and a block.
 const QUEUED_SLICES: usize = 8;
 /// Well within the silence after which the machine leaves a feed.
-const TELL_OF_BYTES_EVERY: std::time::Duration = HICCUP.saturating_mul(2);
+const TELL_OF_BYTES_EVERY: std::time::Duration = HICCUP.checked_div(2).unwrap();
 
 /// One kind of stream. Each has its own connections, so that none waits behind another's bytes.
 struct Kind {
@@ -145,10 +148,8 @@ impl Streams {
         let (interests, queue) = mpsc::unbounded_channel();
         self.interests = interests;
         for mut interest in opening {
-            if let Some(opening) = &mut interest.opening {
-                let shown = last_header.shown_in(Default::default(), headers.keyring());
-                (opening.last_header, opening.charter) = (shown.last_header, shown.charter);
-            }
+            let shown = |it| last_header.shown_in_opening(it, headers.keyring());
+            interest.opening = interest.opening.map(shown);
             self.tell(interest);
         }
         self.slices.start(&self.inbox, stream, async move {

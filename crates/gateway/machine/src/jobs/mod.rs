@@ -225,6 +225,9 @@ impl<C: Caller> Jobs<C> {
         let [first, last] = [0, u64::MAX].map(|it| JobId::from(KeyData::from_ffi(it)));
         for (_, id) in (self.rowless).extract_if((*account, first)..=(*account, last), |_| true) {
             self.table[id].account = Account::Unknown;
+            if self.table[id].is_waiting() {
+                self.table.charge(id, None);
+            }
             self.marked.push_back(id);
         }
     }

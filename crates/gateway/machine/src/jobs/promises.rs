@@ -52,7 +52,8 @@ impl<C: Caller> Jobs<C> {
         let is_open = is_undecided || (job.account == Account::Awaited && self.proves_blind());
         // The kernel's checks come first, so that a phone which leaves misses no refusal.
         let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
-        let is_checked = is_owners && is_undecided && job.footing.is_sure && !self.is_contested(now, job);
+        let is_checked =
+            is_owners && is_undecided && job.footing.is_sure && !self.is_contested(now, job);
         let is_wait_known = job.is_promised() || !job.may_be_quoted_soon(now);
         let is_in_time = is_wait_known && job.footing.is_in_time && self.is_in_time(chain, now, id);
         // One that is only held up on its way has no wait to tell of.

@@ -57,7 +57,8 @@ impl<C: Caller> Jobs<C> {
                 queue.retain(|id| self.table.get(*id).is_some());
             }
         }
-        self.fruitless_since = (self.table.owned > 0).then(|| self.fruitless_since.unwrap_or(now));
+        let is_owed = self.table.owned > 0 || !self.rowless.is_empty();
+        self.fruitless_since = is_owed.then(|| self.fruitless_since.unwrap_or(now));
         while let Some(&Reverse((at, id))) = self.short_waits.peek()
             && at <= now + TICK
         {

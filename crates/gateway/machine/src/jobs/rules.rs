@@ -47,8 +47,14 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn let_wait(&mut self, id: JobId) -> Result<(), Ending> {
-        let waits = (self.table.get(id)).is_some_and(|it| it.is_waiting() && !it.is_promised());
-        if waits && !self.table.let_wait(id) {
+        let Some(job) = (self.table.get(id)).filter(|it| it.is_waiting() && !it.is_promised())
+        else {
+            return Ok(());
+        };
+        // Until its row comes it may be anyone's next payment, which orphans must not crowd out.
+        if job.account == Account::Awaited {
+            self.table.charge(id, Some(job.allowance()));
+        } else if !self.table.let_wait(id) {
             let why = "too many transactions wait for their parents";
             return Err(Ending::Refuse(Refusal::new(Cause::Overloaded, why)));
         }

@@ -1,17 +1,16 @@
-//! Which of this zone's mirrors are quick and current, judged against the replicas.
+//! Which of this zone's mirrors answer reads.
 //!
-//! A mirror only takes work off the replicas. Its word never makes the gateway's tip count as fresh,
-//! and never shows that the ledger is up.
+//! A mirror is a cache, and is used for as long as it serves: it stops by itself before its answers are
+//! older than a replica's could be. Leaving one that lags would send a whole zone to the replicas at
+//! the peak. Its word never makes the gateway's tip count as fresh, and never
+//! shows that the ledger is up.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Instant};
 
 use tally_api::Call;
 
 use super::Replica;
-use crate::limits::{REPLICA_MARGIN, REPLICA_POLICY};
+use crate::limits::{LONGEST_SAMPLE, REPLICA_POLICY};
 
 /// Where an output names a replica, this number and those above it stand for mirror 0 and so on.
 pub const FIRST_MIRROR: usize = tally_protocol::MAX_REPLICAS;
@@ -25,10 +24,6 @@ pub(crate) struct Mirrors {
 }
 
 impl Mirrors {
-    pub fn usable(&self) -> &[usize] {
-        &self.usable
-    }
-
     /// Those that may be asked this.
     pub fn for_call(&self, call: &Call) -> &[usize] {
         match call {
@@ -49,16 +44,11 @@ impl Mirrors {
         }
     }
 
-    /// `replicas_delay` is that of the best one, if any serves.
-    pub(super) fn judge(&mut self, now: Instant, replicas_delay: Option<Duration>) {
-        let current = self.all.values().filter(|it| it.is_current());
-        let best =
-            replicas_delay.map(|first| current.map(|it| it.delay_at(now)).fold(first, Ord::min));
+    pub(super) fn judge(&mut self, now: Instant) {
         self.usable.clear();
         self.halves.iter_mut().for_each(Vec::clear);
         for (place, (server, mirror)) in self.all.iter_mut().enumerate() {
-            let is_quick = best.is_some_and(|it| mirror.delay_at(now) <= REPLICA_MARGIN.limit(it));
-            if !is_quick || !mirror.is_current() {
+            if mirror.height().is_none() || mirror.delay_at(now) > LONGEST_SAMPLE / 2 {
                 mirror.health.fail(now, &REPLICA_POLICY);
             } else if !mirror.health.is_resting(now) {
                 self.usable.push(*server);

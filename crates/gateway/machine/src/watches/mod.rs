@@ -73,8 +73,7 @@ impl Watches {
     }
 
     fn has_news(&self, told: &Told) -> bool {
-        self.has_unnamed()
-            || !(told.dropped_accounts.is_empty() && told.dropped_tags.is_empty())
+        self.has_unnamed() || !(told.dropped_accounts.is_empty() && told.dropped_tags.is_empty())
     }
 
     pub fn poll(&mut self, now: Instant) -> Option<Interest> {
@@ -99,7 +98,8 @@ impl Watches {
             return Vec::new();
         };
         told.answered = serial.clamp(told.answered, told.sent);
-        let answered = std::iter::from_fn(|| told.unanswered_tags.pop_front_if(|it| it.0 <= serial));
+        let answered =
+            std::iter::from_fn(|| told.unanswered_tags.pop_front_if(|it| it.0 <= serial));
         answered.flat_map(|(_, tags)| tags).collect()
     }
 
@@ -121,11 +121,7 @@ impl Watches {
 
 impl Told {
     /// A payment waits for its account, so those go first.
-    fn next(
-        &mut self,
-        accounts: &mut Keys<AccountKey>,
-        tags: &mut Keys<Tag>,
-    ) -> Interest {
+    fn next(&mut self, accounts: &mut Keys<AccountKey>, tags: &mut Keys<Tag>) -> Interest {
         self.sent += 1;
         let accounts = accounts.name(self.sent, KEYS_IN_INTEREST);
         let tags = tags.name(self.sent, KEYS_IN_INTEREST - accounts.len());

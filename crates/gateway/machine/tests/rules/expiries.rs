@@ -306,6 +306,8 @@ fn after_an_outage_outcomes_get_most_of_a_full_gateway_and_no_lane_starves() {
     read(&mut world, 1, 1000);
     read(&mut world, 3, 1000);
     (10..200).for_each(|account| _ = world.prove(&paying(&world, &world.first(account))));
+    // Their rows come first.
+    world.run(50);
     world.gateway.allow_work(1000);
     world.run(1);
     let [outcomes, payments, reads] = [Lane::Outcomes, Lane::Payments, Lane::Reads]
@@ -328,7 +330,10 @@ fn bystanders_kept_reads_make_way_while_new_calls_wait() {
         assert!(kept.iter().all(|it| it.reply().is_ok()));
         answered
     });
-    assert!(hurried == 20_000 && at_leisure < 12_000, "{at_leisure}");
+    assert!(
+        hurried == 20_000 && at_leisure < 12_000,
+        "{hurried}, {at_leisure}"
+    );
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tally_api::{Call, Cause};
 use tally_gateway_machine::{Client, Lane};
 use tally_protocol::{Intent, Output, Tag};
 
-use crate::world::{Phone, World};
+use crate::world::{Phone, ROW_MS, World};
 
 const STEP_MS: u64 = 10;
 /// The work of this many transactions, or of eight times as many reads.
@@ -67,8 +67,9 @@ impl Narrow {
     }
 
     fn step(&mut self) {
+        self.world.run(ROW_MS);
         self.world.gateway.allow_work(8 * JOBS_A_STEP);
-        self.world.run(STEP_MS);
+        self.world.run(STEP_MS - ROW_MS);
         self.world.gateway.allow_work(0);
     }
 }

@@ -45,19 +45,29 @@ fn shares(world: &mut World, call: &Call) -> [usize; 3] {
 }
 
 #[test]
-fn mirrors_share_the_reads_and_the_feed_until_they_are_removed() {
+fn mirrors_share_the_reads_and_nothing_else_until_they_are_removed() {
     let mut world = with_mirrors(&MIRRORS);
     let call = history(&world);
     assert_eq!(shares(&mut world, &call), [0, 10, 10]);
-    assert!(world.figures().feed_from >= Some(FIRST_MIRROR));
+    assert!(world.figures().feed_from < Some(FIRST_MIRROR));
     assert!(world.figures().offers_to < Some(FIRST_MIRROR));
     world.gateway.set_mirrors(world.now, &[]);
     assert_eq!(shares(&mut world, &call), [20, 0, 0]);
-    assert!(world.figures().feed_from < Some(FIRST_MIRROR));
 }
 
 #[test]
-fn a_mirror_that_is_cut_off_stuck_or_slow_is_left_and_the_receipt_comes_within_a_second() {
+fn a_mirror_that_lags_keeps_its_reads_for_as_long_as_it_serves() {
+    let mut world = with_mirrors(&[FIRST_MIRROR]);
+    for _ in 0..40 {
+        world.replicas[FIRST_MIRROR].stuck_at = Some(world.ledger.height() - 5);
+        world.call(history(&world));
+        world.run(125);
+    }
+    assert_eq!([world.reads(), world.replicas[FIRST_MIRROR].reads], [40; 2]);
+}
+
+#[test]
+fn a_mirror_that_is_cut_off_stuck_or_slow_is_left_and_delays_no_receipt() {
     for fault in 0..3 {
         let mut world = with_mirrors(&[FIRST_MIRROR]);
         let (height, mirror) = (world.ledger.height(), &mut world.replicas[FIRST_MIRROR]);
@@ -68,8 +78,10 @@ fn a_mirror_that_is_cut_off_stuck_or_slow_is_left_and_the_receipt_comes_within_a
         }
         let (intent, call) = (world.first(1), history(&world));
         let phone = world.prove(&intent);
-        world.run(1000);
+        world.run(340);
         world.receipt(&phone, &intent);
+        // One that is stuck serves until its lease has run out.
+        world.run(if fault == 1 { 1200 } else { 660 });
         assert_eq!(shares(&mut world, &call), [20, 0, 0]);
     }
 }
@@ -94,7 +106,6 @@ fn no_mirror_both_lists_a_mailbox_and_confirms_the_list() {
     let check = Call::NotePositions { tag, from_position };
     let mut world = with_mirrors(&MIRRORS);
     crate::listening::pay(&mut world, &[tag]);
-    // The gateway lists the notes of the last 64 blocks by itself.
     world.run(10_000);
     assert_eq!(shares(&mut world, &listing), [0, 20, 0]);
     assert_eq!(shares(&mut world, &check), [0, 0, 20]);

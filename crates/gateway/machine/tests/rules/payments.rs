@@ -7,7 +7,7 @@ use tally_protocol::{
     testing::{TestNetwork, key, version_1_transaction},
 };
 
-use crate::world::{GOOD_WITNESS, PROVER, World};
+use crate::world::{GOOD_WITNESS, PROVER, ROW_MS, World};
 
 #[test]
 fn a_calm_payment_takes_one_proof_one_block_and_no_replica_read() {
@@ -31,23 +31,30 @@ fn a_calm_payment_takes_one_proof_one_block_and_no_replica_read() {
 
 #[test]
 fn batches_are_few_and_no_proof_misses_its_block_for_that() {
-    let mut world = World::new();
-    let mut sent = Vec::new();
-    for account in 0..1000 {
-        let (intent, to_close) = (world.first(account), 125 - world.clock_ms() % 125);
-        sent.push((
-            world.submit(&intent),
-            intent,
-            world.ledger.height(),
-            to_close,
-        ));
-        world.run(1);
+    // A cold account's transaction first waits for its row.
+    for row_ms in [0, ROW_MS] {
+        let mut world = World::new();
+        if row_ms == 0 {
+            (0..1000).for_each(|account| _ = world.await_outcome(&world.first(account), 0));
+            world.run(1000);
+        }
+        let mut sent = Vec::new();
+        for account in 0..1000 {
+            let (intent, to_close) = (world.first(account), 125 - world.clock_ms() % 125);
+            sent.push((
+                world.submit(&intent),
+                intent,
+                world.ledger.height(),
+                to_close,
+            ));
+            world.run(1);
+        }
+        world.run(130);
+        for (phone, intent, height, to_close) in sent {
+            assert!(world.receipt(&phone, &intent) == height + 1 || to_close <= 3 + row_ms);
+        }
+        assert!(world.batches <= 8 * 12, "{} batches", world.batches);
     }
-    world.run(130);
-    for (phone, intent, height, to_close) in sent {
-        assert!(world.receipt(&phone, &intent) == height + 1 || to_close <= 3);
-    }
-    assert!(world.batches <= 8 * 12, "{} batches", world.batches);
 }
 
 #[test]
@@ -455,6 +462,7 @@ fn a_stopping_gateway_takes_nothing_new_and_finishes_what_it_has() {
     let mut world = World::new();
     let intent = world.first(1);
     let under_way = world.prove(&intent);
+    world.run(ROW_MS);
     world.gateway.drain(world.now);
     let late = world.prove(&world.first(2));
     world.run(400);

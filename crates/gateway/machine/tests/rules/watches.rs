@@ -52,6 +52,11 @@ fn assert_rows_are_exact(world: &World, chains: &[Vec<Intent>]) -> usize {
     chains.iter().filter(is_known).count()
 }
 
+fn heal(world: &mut World) {
+    (world.feed_is_frozen, world.rows_are_frozen) = (false, false);
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = false);
+}
+
 /// How many rows, notes, receipts and "never"s were checked.
 fn run(seed: u64) -> [usize; 4] {
     let (mut rng, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
@@ -84,30 +89,36 @@ fn run(seed: u64) -> [usize; 4] {
             }
             75..79 => world.break_feed(),
             79 => world.make_gap(),
-            80..83 => world.replicas[replica].is_cut = rng.random_bool(0.3),
+            80..83 => world.replicas[replica].is_cut = true,
             83..87 => {
-                let ms = *[0, 0, 20, 150].choose(&mut rng).unwrap();
+                let ms = *[0, 0, 20, 45].choose(&mut rng).unwrap();
                 world.replicas[replica].delay = Duration::from_millis(ms);
             }
-            87..89 => world.feed_is_frozen = rng.random_bool(0.3),
-            89..91 => world.rows_are_frozen = rng.random_bool(0.3),
+            87..89 => world.feed_is_frozen = true,
+            89..91 => world.rows_are_frozen = true,
             91..93 => world.change_leader(replica),
             // Watches end about now, and their drops cross the next adds.
             93..95 => world.run(rng.random_range(9_800..10_300)),
             _ => world.run(200),
+        }
+        if rng.random_ratio(1, 12) {
+            heal(&mut world);
         }
         for _ in 0..rng.random_range(0..4) {
             world.run(rng.random_range(0..30));
             checked[0] += assert_rows_are_exact(&world, &chains);
         }
     }
-    (world.feed_is_frozen, world.rows_are_frozen) = (false, false);
-    (world.replicas.iter_mut()).for_each(|it| (it.is_cut, it.delay) = (false, Duration::ZERO));
+    heal(&mut world);
     world.run(20_000);
 
     for (tag, from, phone) in &listeners {
         if phone.waits() {
-            let page: NotesPage = world.ledger.answer(&mailbox(*tag, *from, 0)).try_into().unwrap();
+            let page: NotesPage = world
+                .ledger
+                .answer(&mailbox(*tag, *from, 0))
+                .try_into()
+                .unwrap();
             assert!(page.notes.is_empty(), "seed {seed}: a listener sleeps on");
             phone.hang_up();
         } else if let Ok(Answer::Notes(page)) = phone.reply().map(|it| it.answer) {
@@ -142,4 +153,101 @@ fn rows_pages_and_outcomes_are_the_ledgers_under_adds_drops_gaps_and_changes_of_
         let checked = run(seed);
         assert!(checked.iter().all(|it| *it > 0), "seed {seed}: {checked:?}");
     }
+}
+
+#[test]
+fn a_gateway_is_sent_only_what_its_own_callers_name() {
+    let mut world = World::new();
+    let (own, [mine, other]) = (world.first(1), [1, 2].map(|it| Tag([it; 8])));
+    let (payer, listener) = (world.submit(&own), world.call(mailbox(mine, 0, 60_000)));
+    (100..400).for_each(|payer| pay(&mut world, payer, other, 2));
+    pay(&mut world, 2, mine, 1);
+    world.run(300);
+    world.receipt(&payer, &own);
+    assert_eq!(
+        listener
+            .answer()
+            .try_into()
+            .map(|it: NotesPage| it.notes.len()),
+        Ok(1)
+    );
+    assert_eq!((world.items_fed, world.watches(), world.reads()), (2, 2, 1));
+}
+
+#[test]
+fn a_change_of_replica_wakes_no_listener_and_costs_no_read() {
+    let mut world = World::new();
+    let tags = (0..20_000u64).map(|it| Tag(it.to_le_bytes()));
+    let listeners = Vec::from_iter(tags.map(|tag| world.call(mailbox(tag, 0, 3_600_000))));
+    let intent = world.first(1);
+    let payer = world.submit(&intent);
+    world.run(10);
+    let (source, reads) = (world.figures().feed_from.unwrap(), world.reads());
+    world.replicas[source].is_cut = true;
+    pay(&mut world, 2, Tag(7u64.to_le_bytes()), 1);
+    world.run(500);
+    world.receipt(&payer, &intent);
+    let woken = (0..listeners.len()).filter(|it| !listeners[*it].waits());
+    assert_eq!(Vec::from_iter(woken), [7]);
+    // The one read is for the paths of recent blocks.
+    assert!(world.reads() <= reads + 1 && world.watches() == 20_001);
+}
+
+#[test]
+fn a_mailbox_with_too_many_notes_in_a_block_is_read_from_a_replica() {
+    let (mut world, shop) = (World::new(), Tag([1; 8]));
+    let phone = world.call(mailbox(shop, 0, 60_000));
+    world.run(200);
+    pay(&mut world, 1, shop, MAX_NOTES_OF_TAG + 1);
+    world.run(130);
+    assert_eq!(phone.answer(), world.ledger.answer(&mailbox(shop, 0, 0)));
+    assert_eq!(world.items_fed, 0);
+}
+
+#[test]
+fn a_job_that_was_proved_blind_is_neither_sent_nor_promised_until_its_row_has_come() {
+    let mut world = World::new();
+    let real = world.first(1);
+    world.commit_elsewhere(&real);
+    world.run(200);
+    (world.makes_blocks, world.rows_are_frozen) = (false, true);
+    let made_up = world.child(&world.rival(&real, 1));
+    let [next, other] = [world.first(2), world.child(&world.first(2))];
+    let phones = [&made_up, &next, &other].map(|it| world.prove(it));
+    world.run(800);
+    assert_eq!(world.pool.proofs, 0);
+    world.run(3000);
+    assert!(phones.iter().all(Phone::is_only_queued));
+    assert_eq!((world.pool.proofs, world.ledger.logged), (3, 0));
+
+    let phones = [&made_up, &next, &other].map(|it| world.await_outcome(it, 60_000));
+    (world.makes_blocks, world.rows_are_frozen) = (true, false);
+    world.run(500);
+    assert!(phones[0].is_never());
+    world.receipt(&phones[1], &next);
+    world.receipt(&phones[2], &other);
+    assert_eq!((world.pool.proofs, world.ledger.logged), (3, 2));
+}
+
+#[test]
+fn a_late_copy_gets_its_receipt_from_a_gateway_that_takes_no_payment_and_never_saw_it() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    world.commit_elsewhere(&intent);
+    world.pool.is_unreachable = true;
+    world.run(3000);
+    let [copy, new] = [&intent, &world.first(2)].map(|it| world.prove(it));
+    world.run(20);
+    world.receipt(&copy, &intent);
+    assert!(new.reply().is_err());
+}
+
+#[test]
+fn a_receipt_does_not_wait_for_a_replica_that_answers_probes_and_cuts_no_block() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    let phone = world.submit(&intent);
+    world.stalled_cutter = world.figures().feed_from;
+    world.run(500);
+    world.receipt(&phone, &intent);
 }

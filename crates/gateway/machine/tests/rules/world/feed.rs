@@ -4,14 +4,14 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
     rc::Rc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use tally_api::{AccountRow, pb};
 use tally_gateway_machine::{Slice, StreamId};
 use tally_watch::{AccountKey, KEPT_BLOCKS, Output, RegisterNews, State, Subscriptions};
 
-use super::{Ledger, World};
+use super::{BLOCK, Ledger, World};
 
 /// The ledger after the last block that the cutter was given.
 #[derive(Clone, Default)]
@@ -112,7 +112,7 @@ impl World {
         let Some(mut it) = self.follower.take_if(is_up) else {
             return;
         };
-        if !self.feed_is_frozen {
+        if !self.feed_is_frozen && self.stalled_cutter != Some(it.replica) {
             it.catch_up(&self.ledger, self.height_at(it.replica));
         }
         (it.inbound.drain(..)).for_each(|interest| it.cutter.handle_interest(0, &interest));
@@ -140,7 +140,9 @@ impl World {
             }
             it.last_arrival = it.last_arrival.max(self.now + self.round_trip(it.replica));
             let stream = it.stream;
-            self.after(it.last_arrival - self.now, move |it| it.deliver(stream, output));
+            self.after(it.last_arrival - self.now, move |it| {
+                it.deliver(stream, output)
+            });
         }
         self.follower = Some(it);
     }
@@ -155,7 +157,10 @@ impl World {
         if let Some((_, time)) = self.large_block.filter(|it| it.0 == slice.height)
             && self.now < *follower.began.get_or_insert(self.now) + time
         {
-            self.gateway.handle_feed_bytes(self.now, follower.stream);
+            let stream = follower.stream;
+            for wait in [Duration::ZERO, BLOCK / 2] {
+                self.after(wait, move |it| it.gateway.handle_feed_bytes(it.now, stream));
+            }
             return true;
         }
         self.feed_free = self.now + self.block_time;

@@ -5,9 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tally_api::{
-    AccountAnswer, AccountRow, Answer, BlockPathAnswer, Call, LedgerNote, NotesPage,
-};
+use tally_api::{AccountAnswer, AccountRow, Answer, BlockPathAnswer, Call, LedgerNote, NotesPage};
 use tally_protocol::{
     AccountId, AccountLeaf, AccountProof, Batch, BlockPath, Hash, Header, Intent, ListTree,
     NeverReason, NotePath, Nullifier, Outcome, PublicKey, Receipt, Reference, Rejection,
@@ -177,7 +175,10 @@ impl Ledger {
             header: encode(&header).into(),
             leader: None,
             contents: Contents::new(
-                (transaction_tree(&intents), intents.iter().map(row_of).collect()),
+                (
+                    transaction_tree(&intents),
+                    intents.iter().map(row_of).collect(),
+                ),
                 (note_tree(&intents), notes.into()),
                 rejected,
                 register,

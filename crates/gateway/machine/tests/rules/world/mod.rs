@@ -35,6 +35,8 @@ pub const MS: Duration = Duration::from_millis(1);
 pub const BLOCK: Duration = Duration::from_millis(125);
 /// What a gateway sent before it started or was found gone is too old by then.
 pub const STRAYS_MS: u64 = 9000;
+/// A call has its account's row by then, from a replica with no delay.
+pub const ROW_MS: u64 = 5;
 pub const GOOD_WITNESS: &[u8] = b"the owner's";
 /// The seed of the key that makes every proof.
 pub const PROVER: u8 = 40;
@@ -152,6 +154,8 @@ pub struct World {
     pub others_delay_ms: Option<u32>,
     /// Each block has a transaction of another gateway's.
     pub others_are_busy: bool,
+    /// The same, at one replica alone.
+    pub stalled_cutter: Option<usize>,
     /// Slices are held back from the first that has rows.
     pub rows_are_frozen: bool,
     /// The rows and notes that slices have brought.
@@ -211,6 +215,7 @@ impl World {
             reads_free: now,
             others_delay_ms: Some(1),
             others_are_busy: false,
+            stalled_cutter: None,
             rows_are_frozen: false,
             items_fed: 0,
             client: Client::Connection(1),

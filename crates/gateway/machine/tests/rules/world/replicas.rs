@@ -14,6 +14,8 @@ const SILENCE: Duration = Duration::from_millis(400);
 const ANSWER_BYTES: usize = 1000;
 /// A replica waits so long for its store.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A mirror that is further behind stops serving.
+const LEASE_BLOCKS: u64 = 10;
 const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
@@ -48,7 +50,10 @@ pub(super) struct Offers {
 
 impl World {
     pub(super) fn round_trip(&self, replica: usize) -> Duration {
-        let (it, draw) = (&self.replicas[replica], Namespace::AccountId.hash(&self.last_step).0[0]);
+        let (it, draw) = (
+            &self.replicas[replica],
+            Namespace::AccountId.hash(&self.last_step).0[0],
+        );
         let is_lost = (it.loses_one_in).is_some_and(|it| u32::from(draw) % it == 0);
         MS + it.delay + RETRANSMISSION * u32::from(is_lost) + self.link.delay(self.now)
     }
@@ -68,8 +73,11 @@ impl World {
 
     pub(super) fn probe(&mut self, replica: usize) {
         let (height, restored_ms) = (self.height_at(replica), self.ledger.tip().restored_ms);
+        let lacks_lease = replica >= FIRST_MIRROR && height + LEASE_BLOCKS < self.ledger.height();
         self.answer_after(replica, move |it, is_up| {
-            let probed = if is_up {
+            let probed = if is_up && lacks_lease {
+                Probed::Refused
+            } else if is_up {
                 Probed::Tip {
                     height,
                     restored_ms,
