@@ -145,6 +145,7 @@ async fn a_revoked_gateway_commits_nothing_and_a_new_one_takes_over() {
         let follow = async |channel| {
             ReplicaClient::new(channel)
                 .follow(FollowRequest {
+                    headers_only: true,
                     release: tally_protocol::RELEASE.into(),
                     ..Default::default()
                 })

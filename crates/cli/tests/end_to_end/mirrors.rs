@@ -2,14 +2,12 @@
 
 use std::{cell::Cell, fs};
 
-use futures::{TryStreamExt, future::join_all};
-use tally_api::{
-    AccountRow, Call, Cause,
-    pb::{AccountsRequest, replica_client::ReplicaClient},
-};
+use futures::future::join_all;
+use tally_api::{Call, Cause};
 use tally_client::{CheckedReader, Client, Link};
 use tally_cluster::Reading;
 use tally_node::{Peer, Role};
+use tally_protocol::AccountId;
 
 use crate::{
     harness::{Network, TALLY, copy_folder, eventually, free_ports},
@@ -55,13 +53,27 @@ async fn metric(network: &Network, node: Peer, name: &str) -> Option<f64> {
     Reading::parse(&network.operator().metrics(node).await.ok()?).get(name)
 }
 
-async fn wait_for_feeds(network: &Network, from_a_mirror: bool) {
+/// Until each gateway sends its reads to the mirror, or until it sends them elsewhere.
+async fn wait_for_reads(network: &Network, go_to_the_mirror: bool) {
+    /// Far more than the gateways' probes could come to meanwhile.
+    const READS: usize = 200;
+    // The mirror may be newer than `network`'s view of the folder.
+    let operator = tally_cluster::Operator::open(network.operator().folder().path()).unwrap();
+    let served =
+        async || Reading::parse(&operator.metrics(MIRROR).await.ok()?).get("reads_served_total");
     for gateway in network.nodes_of(Role::Gateway) {
-        let has_moved = async || {
-            let source = network.status(gateway).await.ok()?.details["feed_from"].as_u64()?;
-            ((source >= tally_protocol::MAX_REPLICAS as u64) == from_a_mirror).then_some(())
+        let client = network.gateway(gateway.index as _);
+        let have_moved = async || {
+            let before = served().await?;
+            let read = |_| client.call(Call::Account(AccountId(rand::random())).at_least(0));
+            let are_answered = join_all((0..READS).map(read))
+                .await
+                .iter()
+                .all(Result::is_ok);
+            let is_used = served().await? >= before + READS as f64;
+            (are_answered && is_used == go_to_the_mirror).then_some(())
         };
-        eventually("the gateway's feed has moved", has_moved).await;
+        eventually("the gateway's reads have moved", have_moved).await;
     }
 }
 
@@ -116,7 +128,7 @@ async fn reads_stay_right_while_a_mirror_is_killed_paused_rolled_back_and_wiped(
             network.folder_path(MIRROR).join("data"),
             network.dir().join("saved"),
         );
-        wait_for_feeds(&network, true).await;
+        wait_for_reads(&network, true).await;
         network.pause(MIRROR).unwrap();
         load_goes_on().await;
         network.resume(MIRROR).unwrap();
@@ -182,7 +194,7 @@ async fn a_mirror_never_serves_the_blocks_that_a_resume_has_left_behind() {
     assert!(tip.restored_ms > 0);
     assert_eq!(answer.proof.check(&tip, &account).unwrap(), before);
     wait_for_whole_copy(&network).await;
-    wait_for_feeds(&network, true).await;
+    wait_for_reads(&network, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -208,7 +220,7 @@ async fn a_mirror_is_added_and_revoked_on_a_running_network_with_no_new_charter(
     );
     let grown = tally_cluster::LocalCluster::open(TALLY.as_ref(), network.dir()).unwrap();
     grown.start(MIRROR).unwrap();
-    wait_for_feeds(&network, true).await;
+    wait_for_reads(&network, true).await;
     let (mut payer, shop) = (network.account(), network.account());
     network.pay(&mut payer, &shop, 1).await;
     assert!(
@@ -223,7 +235,7 @@ async fn a_mirror_is_added_and_revoked_on_a_running_network_with_no_new_charter(
         .tally(&["credential", "revoke", "mirror-0"])
         .await
         .success();
-    wait_for_feeds(&network, false).await;
+    wait_for_reads(&network, false).await;
     let is_shut_out = async || grown.status(MIRROR).await.ok().filter(|it| !it.ready);
     eventually("the replicas refuse it", is_shut_out).await;
     network.pay(&mut payer, &shop, 1).await;
@@ -261,7 +273,7 @@ async fn a_mirror_deletes_its_oldest_blocks_and_a_replica_answers_for_them() {
         answer.err().filter(|it| it.cause() == Cause::NotHereYet)
     };
     eventually("the block is deleted", is_deleted).await;
-    wait_for_feeds(&network, true).await;
+    wait_for_reads(&network, true).await;
     let later = network.pay(&mut payer, &shop, 1).await;
     network
         .commit(&shop.sign(network.consuming(&shop, &[&paid, &later]).await))
@@ -275,37 +287,6 @@ async fn a_mirror_deletes_its_oldest_blocks_and_a_replica_answers_for_them() {
     .await;
     assert_eq!(network.status(MIRROR).await.unwrap().alarm, None);
     network.finish().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_mirror_lists_the_accounts_from_where_a_gateway_stopped() {
-    let network = start(1, "").await;
-    let mirror = ReplicaClient::new(
-        network
-            .operator()
-            .folder()
-            .tls
-            .channel(MIRROR, &address(&network))
-            .unwrap(),
-    );
-    let rows_from = async |from: &[u8]| {
-        let list = async || {
-            let request = AccountsRequest {
-                from: from.to_vec().into(),
-            };
-            let pages = mirror.clone().accounts(request).await.ok()?.into_inner();
-            let ids = |rows: &[AccountRow]| Vec::from_iter(rows.iter().map(|it| it.account));
-            pages
-                .map_ok(|it| ids(AccountRow::unpack(&it.rows).unwrap()))
-                .try_concat()
-                .await
-                .ok()
-        };
-        eventually("it lists them", list).await
-    };
-    let all = rows_from(&[]).await;
-    assert!(all.len() == 200 && all.is_sorted());
-    assert_eq!(rows_from(&all[150]).await, all[150..]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

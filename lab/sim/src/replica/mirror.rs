@@ -1,12 +1,11 @@
-//! A mirror: the real machine, replay and relay, on simulated links and time. It restarts with no data.
+//! A mirror: the real machine and replay, on simulated links and time. It restarts with no data.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::Result;
-use tally_api::pb;
-use tally_protocol::{Block, Entry, Header, decode, encode};
-use tally_replica::mirror::{self, ASK_EVERY, Lease, Relay, replay};
+use tally_protocol::{Block, Entry, Header, encode};
+use tally_replica::mirror::{self, ASK_EVERY, Lease, replay};
 
 use super::{Replica, SILENCE};
 use crate::disk::Disk;
@@ -20,12 +19,9 @@ const BLOCKS_PER_TURN: usize = 8;
 
 pub struct Mirror {
     machine: mirror::Mirror,
-    /// Its ledger, archive, feed and permit. The replica's own machine is never run.
+    /// Its ledger, archive and permit. The replica's own machine is never run.
     pub(super) copy: Replica,
-    relay: Relay,
-    /// The source of the feed, and the link to it.
-    feed: Option<(u32, LinkId)>,
-    /// The same for whole blocks.
+    /// The source of its blocks, and the link to it.
     blocks: Option<(u32, LinkId)>,
     unapplied: VecDeque<Block>,
     applied_in_turn: usize,
@@ -39,8 +35,6 @@ impl Mirror {
         Ok(Self {
             machine: mirror::Mirror::new(index as u32, Header::clone(&copy.tip.header)),
             copy,
-            relay: Relay::default(),
-            feed: None,
             blocks: None,
             unapplied: VecDeque::new(),
             applied_in_turn: 0,
@@ -90,10 +84,6 @@ impl World {
     pub fn poll_mirror(&mut self, index: usize) {
         let Mirror { machine, copy, .. } = &mut self.mirrors[index];
         copy.permit = machine.permit();
-        if !copy.serves(self.net.now) {
-            copy.feed.end_streams();
-        }
-        self.feed_subscribers(tally_gateway_machine::FIRST_MIRROR + index);
     }
 
     fn ask_for_lease(&mut self, index: usize, replica: usize) {
@@ -162,13 +152,11 @@ impl World {
             return Ok(());
         };
         let replica = source as usize;
-        for stream in [&mut it.blocks, &mut it.feed] {
-            let is_over = |&mut (followed, link): &mut _| {
-                followed != source || self.net.peer(link, mirror).is_none()
-            };
-            if let Some((_, link)) = stream.take_if(is_over) {
-                self.net.hang_up(link, mirror);
-            }
+        let is_over = |&mut (followed, link): &mut _| {
+            followed != source || self.net.peer(link, mirror).is_none()
+        };
+        if let Some((_, link)) = it.blocks.take_if(is_over) {
+            self.net.hang_up(link, mirror);
         }
         if it.blocks.is_none() {
             it.unapplied.clear();
@@ -180,20 +168,6 @@ impl World {
                     Ok(())
                 });
             it.blocks = Some((source, link));
-        }
-        if it.feed.is_none() {
-            let pass_on = move |world: &mut World, summary: pb::BlockSummary| {
-                let header = world
-                    .setting
-                    .headers
-                    .check(decode("header", &summary.header)?)?;
-                let Mirror { relay, copy, .. } = &mut world.mirrors[index];
-                relay.pass_on(&copy.feed, Header::clone(&header), summary);
-                Ok(())
-            };
-            let request = it.relay.request();
-            let link = self.subscribe((mirror, replica), request, pass_on, |_| Ok(()));
-            self.mirrors[index].feed = Some((source, link));
         }
         Ok(())
     }

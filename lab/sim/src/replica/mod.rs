@@ -4,6 +4,7 @@ mod mirror;
 mod offers;
 mod peers;
 mod serving;
+mod watches;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
@@ -21,7 +22,7 @@ use tally_replica::machine::{
     self, Attestations, AttestedBlock, ClosedBlock, EARLY_BLOCKS, Output, Permit,
 };
 use tally_replica::rules::{ClockNote, Uptime};
-use tally_replica::{Feed, Tip, recall_headers, summarize};
+use tally_replica::{Feed, LedgerState, Tip, recall_headers, summarize};
 use tally_timing::HICCUP;
 
 pub use self::mirror::Mirror;
@@ -54,6 +55,7 @@ pub struct Replica {
     boot: u128,
     permit: Permit,
     feed: Feed,
+    watches: watches::Watches,
     subscribers: BTreeMap<LinkId, serving::Subscriber>,
     /// Each mirror that takes whole blocks, and the next that it is owed.
     mirrored: BTreeMap<LinkId, (usize, u64)>,
@@ -104,6 +106,7 @@ impl Replica {
             boot: 1,
             permit: Permit::default(),
             feed: Feed::default(),
+            watches: Default::default(),
             subscribers: BTreeMap::new(),
             mirrored: BTreeMap::new(),
             streams: BTreeMap::new(),
@@ -207,6 +210,7 @@ impl World {
         }
         self.send_attestations(index);
         self.feed_subscribers(index);
+        self.send_slices(index);
         self.send_blocks(index);
         let due = self.replicas[index].machine.poll_timeout();
         self.net.wake(Node::Replica(index), due);
@@ -271,10 +275,18 @@ impl World {
                 let takes = millis(&mut self.net.rng, 0..3);
                 self.net.after(node, takes, move |it| it.apply(index));
             }
-            Output::Attested(attested) => self.publish(index, *attested)?,
+            Output::Attested(attested, for_feeds) => {
+                let view = &attested.block.view;
+                it.feed.send(&for_feeds, view);
+                (it.watches.machine).handle_block(for_feeds, LedgerState(view.clone()));
+                self.publish(index, *attested)?;
+            }
             Output::Probe(peer) => self.probe(index, peer),
             Output::Permit(permit) => it.permit = permit,
-            Output::EndFeeds => it.feed.end_streams(),
+            Output::EndFeeds => {
+                it.feed.end_streams();
+                it.watches.machine.end_streams();
+            }
             Output::Slow(is_slow) => self.log.members[index].campaigns_last = is_slow,
             Output::PassLead(successor) => {
                 self.net.note(node, "slow leaders that handed over");
@@ -321,7 +333,6 @@ impl World {
 
     fn publish(&mut self, index: usize, attested: AttestedBlock) -> Result<()> {
         let (it, block) = (&mut self.replicas[index], &attested.block);
-        it.feed.send(&attested);
         let entries = (block.closed.entries.iter().zip(&block.applied.verdicts))
             .map(|(entry, all)| JudgedEntry::new(entry.clone(), all.iter().map(Result::is_ok)));
         let whole = Block {

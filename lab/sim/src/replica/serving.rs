@@ -22,11 +22,11 @@ const CALL_SILENCE: Duration = HICCUP.saturating_mul(4);
 
 /// `None` if the link failed.
 pub type Heard = Option<Result<Response, Refusal>>;
-type Handler<T> = Rc<dyn Fn(&mut World, T) -> Result<()>>;
+pub(super) type Handler<T> = Rc<dyn Fn(&mut World, T) -> Result<()>>;
 
 pub struct Subscriber {
     summaries: BoxStream<'static, Result<pb::BlockSummary, tonic::Status>>,
-    handle: Handler<pb::BlockSummary>,
+    handle: Handler<BlockSummary>,
 }
 
 /// `index` is as a gateway numbers them.
@@ -131,24 +131,9 @@ impl World {
 
     pub fn follow(
         &mut self,
-        ends: (Node, usize),
-        request: pb::FollowRequest,
-        handle: impl Fn(&mut World, BlockSummary) -> Result<()> + 'static,
-        if_lost: impl Act,
-    ) -> LinkId {
-        self.subscribe(
-            ends,
-            request,
-            move |world, it| handle(world, it.try_into()?),
-            if_lost,
-        )
-    }
-
-    pub(super) fn subscribe(
-        &mut self,
         (from, index): (Node, usize),
         request: pb::FollowRequest,
-        handle: impl Fn(&mut World, pb::BlockSummary) -> Result<()> + 'static,
+        handle: impl Fn(&mut World, BlockSummary) -> Result<()> + 'static,
         if_lost: impl Act,
     ) -> LinkId {
         let node = node_of(index);
@@ -183,7 +168,7 @@ impl World {
                     };
                     let handle = it.handle.clone();
                     net.send(*link, node, Kind::Feed.of(&summary), move |world| {
-                        handle(world, summary)
+                        handle(world, summary.try_into()?)
                     });
                 }
                 true

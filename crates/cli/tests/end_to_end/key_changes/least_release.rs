@@ -22,21 +22,26 @@ impl Network {
 
     async fn start_at_release_5_with(changes: Vec<Change>) -> Self {
         let start = async |cluster: &LocalCluster| {
-            let authority = cluster.operator().authority().unwrap();
-            for folder in std::fs::read_dir(cluster.dir()).unwrap() {
-                let path = folder.unwrap().path().join(amendments::OPENING);
-                if path.exists() {
-                    let mut opening = Amendment::clone(&amendments::read(&path).unwrap()[0]);
-                    assert_eq!(opening.changes[0], Change::LeastRelease(RELEASE));
-                    opening.changes[0] = Change::LeastRelease(5);
-                    opening.changes.extend(changes.clone());
-                    let opening = opening.sign(&cluster.genesis().network(), &authority);
-                    amendments::write(&path, &[opening]).unwrap();
-                }
-            }
+            open_at_release(cluster, 5, &changes);
             cluster.start_all().await.unwrap();
         };
         Self::start_by(|_, _| {}, start).await
+    }
+}
+
+/// Call it before the network's first start.
+pub fn open_at_release(cluster: &LocalCluster, release: u16, changes: &[Change]) {
+    let authority = cluster.operator().authority().unwrap();
+    for folder in std::fs::read_dir(cluster.dir()).unwrap() {
+        let path = folder.unwrap().path().join(amendments::OPENING);
+        if path.exists() {
+            let mut opening = Amendment::clone(&amendments::read(&path).unwrap()[0]);
+            assert_eq!(opening.changes[0], Change::LeastRelease(RELEASE));
+            opening.changes[0] = Change::LeastRelease(release);
+            opening.changes.extend_from_slice(changes);
+            let opening = opening.sign(&cluster.genesis().network(), &authority);
+            amendments::write(&path, &[opening]).unwrap();
+        }
     }
 }
 
@@ -87,7 +92,7 @@ async fn finishing_shuts_out_the_older_provers_and_gateways() {
         }
     });
     eventually("the feed ends", async || end.is_finished().then_some(())).await;
-    assert!(end.await.unwrap().message().contains("needs release 0.6.0"));
+    assert!(end.await.unwrap().message().contains("needs release 0.7.0"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

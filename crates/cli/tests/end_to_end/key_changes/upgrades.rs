@@ -274,7 +274,7 @@ async fn an_older_prover_holds_up_the_upgrade_and_is_turned_away_after_it() {
         .await
         .unwrap_err();
     assert!(
-        refusal.message().contains("needs release 0.6.0"),
+        refusal.message().contains("needs release 0.7.0"),
         "{refusal}"
     );
 }

@@ -15,6 +15,7 @@ mod reads;
 mod restores;
 pub mod rollbacks;
 mod store;
+mod watches;
 mod witnesses;
 
 use std::{ops::Deref, path::PathBuf};
@@ -73,6 +74,10 @@ impl Replicas {
     }
 
     pub async fn start_with(settings: toml::Table) -> Self {
+        Self::start_after(settings, |_| {}).await
+    }
+
+    async fn start_after(settings: toml::Table, prepare: impl FnOnce(&LocalCluster)) -> Self {
         let (turn, dir) = (harness::turn().await, tempfile::tempdir().unwrap());
         let spec = NetworkSpec {
             block_interval_ms: INTERVAL_MS,
@@ -83,6 +88,7 @@ impl Replicas {
         };
         let cluster = LocalCluster::create(TALLY.as_ref(), dir.path(), Shape::default(), spec);
         let cluster = cluster.unwrap();
+        prepare(&cluster);
         let keys = cluster
             .operator()
             .issue_keys(&[Grant::Gateway, Grant::Prover])

@@ -62,7 +62,7 @@ impl Offer {
     }
 }
 
-fn chain(replicas: &Replicas, length: usize) -> Vec<Intent> {
+pub fn chain(replicas: &Replicas, length: usize) -> Vec<Intent> {
     let next = |last: &IntentFields| IntentFields {
         nonce: last.nonce + 1,
         old_commitment: last.new_commitment,
@@ -73,7 +73,7 @@ fn chain(replicas: &Replicas, length: usize) -> Vec<Intent> {
     all.take(length).map(|it| replicas.encode(&it)).collect()
 }
 
-fn row(intent: &Intent) -> AccountRow {
+pub fn row(intent: &Intent) -> AccountRow {
     AccountRow::new(&intent.account(), intent.nonce(), &intent.new_commitment())
 }
 
@@ -190,8 +190,9 @@ async fn blocks_stretch_for_the_pool_and_keep_that_promise_through_a_restart_of_
 }
 
 #[tokio::test]
-async fn a_follower_of_the_feed_can_come_back_for_what_it_missed_and_copy_the_accounts() {
-    let replicas = Replicas::start().await;
+async fn a_gateway_of_release_6_can_come_back_for_what_it_missed_and_copy_the_accounts() {
+    let at_release_6 = |it: &_| crate::key_changes::least_release::open_at_release(it, 6, &[]);
+    let replicas = Replicas::start_after(toml::Table::new(), at_release_6).await;
     let intents = chain(&replicas, 3);
     let paid = replicas
         .commit(intents.iter().map(Intent::to_fields).collect())

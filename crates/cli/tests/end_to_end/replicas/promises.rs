@@ -1,21 +1,23 @@
 use std::time::Duration;
 
-use tally_api::{BlockSummary, Call, Cause, pb};
-use tally_protocol::{Hash, IntentFields, Outcome, Rejection, SignedHeader};
+use tally_api::{Call, Cause};
+use tally_protocol::{Hash, IntentFields, Outcome, SignedHeader};
 use tokio::time::{sleep, timeout};
 
+use super::watches::{Watch, header_of};
 use super::{ALL, INTERVAL_MS, Replicas, final_outcome, notes_call};
-use crate::harness::{PATIENCE, eventually, outcome_of};
+use crate::harness::{eventually, outcome_of};
 
 #[tokio::test]
 async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_reverts_nothing() {
     let replicas = Replicas::start().await;
     let mut paid = vec![replicas.pay(1).await];
     let [leader, followers @ ..] = replicas.roles().await;
-    let (mut service, alone) = (replicas.service(leader), replicas.only(leader));
-    let feed = service.follow(pb::FollowRequest::default()).await;
-    let mut feed = feed.unwrap().into_inner();
+    let (service, alone) = (replicas.service(leader), replicas.only(leader));
     let intent = replicas.encode(&replicas.draft(1));
+    let mut feed = Watch::open(&replicas, leader, None, &[intent.account()])
+        .await
+        .slices;
     let entry = replicas.batch(&replicas.tip().await, std::slice::from_ref(&intent));
 
     followers.iter().for_each(|f| replicas.pause(*f).unwrap());
@@ -30,11 +32,10 @@ async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_revert
     let (ordered, cause) = tokio::join!(ordered, eventually("it stops answering", cut_off));
     assert!(!matches!(ordered, Ok(Ok(_))), "one replica is no majority");
     assert_eq!(cause, Cause::Unavailable);
-    while let Ok(Ok(Some(summary))) = timeout(Duration::from_millis(300), feed.message()).await {
-        let summary = BlockSummary::try_from(summary).unwrap();
-        assert!(!summary.accepted.contains(&intent.id().into()));
-        assert!(summary.header.attestations.len() >= 2);
-        summary.header.check(replicas.keyring()).unwrap();
+    while let Ok(Ok(Some(slice))) = timeout(Duration::from_millis(300), feed.message()).await {
+        let cut = slice.block.unwrap();
+        assert!(cut.accepted.is_empty());
+        assert!(header_of(&replicas, &cut).signed().attestations.len() >= 2);
     }
 
     followers.iter().for_each(|f| replicas.resume(*f).unwrap());
@@ -155,34 +156,5 @@ async fn blocks_are_never_closer_than_the_interval_across_stalls_and_leaders() {
     }
     let spaced = |a: &u64, b: &u64| a + u64::from(INTERVAL_MS) <= *b;
     assert!(times.is_sorted_by(spaced), "{times:?}");
-    replicas.finish().await;
-}
-
-#[tokio::test]
-async fn the_feed_gives_every_block_in_order_with_what_it_accepted_and_rejected() {
-    let replicas = Replicas::start().await;
-    let [_, follower, _] = replicas.roles().await;
-    let feed = replicas
-        .service(follower)
-        .follow(pb::FollowRequest::default())
-        .await;
-    let mut feed = feed.unwrap().into_inner();
-    let mut next = async || {
-        let summary = timeout(PATIENCE, feed.message()).await.unwrap().unwrap();
-        BlockSummary::try_from(summary.unwrap()).unwrap()
-    };
-    let mut parent = next().await.header.header.hash();
-    let intent = replicas.encode(&replicas.draft(1));
-    replicas.order(&[intent.clone(), intent.clone()]).await;
-    let summary = loop {
-        let summary = next().await;
-        let header = summary.header.clone().check(replicas.keyring()).unwrap();
-        assert_eq!(std::mem::replace(&mut parent, header.hash()), header.parent);
-        if !(summary.accepted.is_empty() && summary.rejected.is_empty()) {
-            break summary;
-        }
-    };
-    assert_eq!(summary.accepted, [intent.id().into()]);
-    assert_eq!(summary.rejected[0], (intent.id(), Rejection::StaleAccount));
     replicas.finish().await;
 }

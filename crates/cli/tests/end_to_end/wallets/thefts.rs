@@ -67,6 +67,7 @@ async fn reaches_a_replica(folder: &NodeFolder, network: &Network) -> bool {
     for channel in folder.tls.channels(Role::Replica, addresses).unwrap() {
         if ReplicaClient::new(channel)
             .follow(tally_api::pb::FollowRequest {
+                headers_only: true,
                 release: tally_protocol::RELEASE.into(),
                 ..Default::default()
             })

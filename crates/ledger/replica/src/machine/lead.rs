@@ -161,8 +161,9 @@ impl Replica {
         if must_leap {
             tracing::warn!("no replica could measure the outage, so the chain clock leaps");
         }
+        let gateways = self.health.callers.expected.len();
         self.lead.sequencer = Closer::new(now, &self.timeline, outage)
-            .map(|closer| Sequencer::new(self.index, &self.timeline, closer));
+            .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways));
     }
 
     /// Whether a gateway that has not called yet may have accepted payments, and measure the outage.

@@ -17,6 +17,8 @@ use tally_timing::HICCUP;
 pub const MAX_UNPROVED_BLOCKS: usize = 3;
 /// Shares are for a block of the shortest interval. The first carries 45,000 transactions a second.
 const FIRST_SHARE: u64 = 2 << 20;
+/// The first shares of all gateways together, which carry a spike of 170,000 twice over.
+const FIRST_BLOCK_BYTES: u64 = 16 << 20;
 const LEAST_SHARE: u64 = 64 << 10;
 /// For all busy streams together: about 180,000 transactions.
 const MAX_BLOCK_BYTES: u64 = 64 << 20;
@@ -31,6 +33,8 @@ pub struct Admission {
     shortest_interval: Duration,
     /// The open block's.
     interval: Duration,
+    /// What a new leader starts from, and what it comes back to after a hiccup.
+    first_share: u64,
     share: u64,
     streams: BTreeMap<StreamId, Stream>,
     unproved: VecDeque<Closed>,
@@ -57,11 +61,13 @@ struct Closed {
 }
 
 impl Admission {
-    pub fn new(shortest_interval: Duration, interval: Duration) -> Self {
+    pub fn new(shortest_interval: Duration, interval: Duration, gateways: usize) -> Self {
+        let first_share = first_share(gateways);
         Self {
             shortest_interval,
             interval,
-            share: FIRST_SHARE,
+            first_share,
+            share: first_share,
             streams: BTreeMap::new(),
             unproved: VecDeque::new(),
         }
@@ -69,6 +75,11 @@ impl Admission {
 
     /// While closes wait, so does a new stream: else reconnecting would be a way to more credit.
     pub fn handle_opened(&mut self, id: StreamId) {
+        // There may be more streams than the register has gateways.
+        let first_share = first_share(self.streams.len() + 1).min(self.first_share);
+        if self.share == mem::replace(&mut self.first_share, first_share) {
+            self.share = first_share;
+        }
         let stream = Stream {
             credit: self.allowance() * u64::from(self.may_close()),
             ..Stream::default()
@@ -127,7 +138,7 @@ impl Admission {
             let wanted = block.interval * MAX_UNPROVED_BLOCKS as u32 + HICCUP / 2;
             let factor = wanted.div_duration_f64(now - block.at);
             let fitting = (block.used_share * factor.min(2.0)) as u64;
-            let recovered = FIRST_SHARE.min((self.share as f64 * factor) as u64);
+            let recovered = self.first_share.min((self.share as f64 * factor) as u64);
             let share = match factor {
                 ..1.0 => self.share.min(fitting),
                 // Far from any limit, so it forgets a hiccup even if nobody uses the share.
@@ -157,4 +168,8 @@ impl Admission {
     fn stretch(&self) -> f64 {
         self.interval.div_duration_f64(self.shortest_interval)
     }
+}
+
+fn first_share(gateways: usize) -> u64 {
+    (FIRST_BLOCK_BYTES / gateways.max(1) as u64).clamp(LEAST_SHARE, FIRST_SHARE)
 }

@@ -74,10 +74,12 @@ struct Hint {
 }
 
 impl Sequencer {
-    pub fn new(leader: u32, timeline: &Timeline, closer: Closer) -> Self {
+    /// The register has this many `gateways`, whose streams are about to open.
+    pub fn new(leader: u32, timeline: &Timeline, closer: Closer, gateways: usize) -> Self {
+        let shortest_interval = timeline.genesis.shortest_interval();
         Self {
             leader,
-            admission: Admission::new(timeline.genesis.shortest_interval(), closer.interval()),
+            admission: Admission::new(shortest_interval, closer.interval(), gateways),
             closer,
             applied: timeline.height(),
             streams: BTreeMap::new(),
@@ -255,6 +257,7 @@ impl Sequencer {
             stored,
             credit_bytes: self.admission.credit(id),
             leader: self.leader,
+            gateways: self.hints(now).count() as u32,
             open_for_us: self.closer.due_at().saturating_sub(now).as_micros() as u32,
             others_delay_ms: typical_delay(others.map(|(_, hint)| hint.delay_ms)),
             ..Grant::default()

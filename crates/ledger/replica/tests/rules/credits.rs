@@ -25,7 +25,7 @@ impl Leader {
         let header = genesis.header();
         let timeline = Timeline::new(ms(0), genesis, header.clone(), Some(0));
         let closer = Closer::new(ms(0), &timeline, None).unwrap();
-        let mut sequencer = Sequencer::new(0, &timeline, closer);
+        let mut sequencer = Sequencer::new(0, &timeline, closer, gateways as usize);
         (0..gateways).for_each(|id| sequencer.handle_opened(id));
         Self {
             sequencer,
@@ -177,6 +177,22 @@ fn a_stall_makes_no_run_of_blocks_and_admits_no_more_than_their_credit() {
     leader.prove(ms(60_000), true);
     assert!(leader.poll(ms(60_000)).1.is_some());
     assert!(leader.send(ms(60_000), 0).is_ok());
+}
+
+#[test]
+fn a_new_leader_admits_as_much_from_many_gateways_as_from_a_few() {
+    for gateways in [8, 54, 216] {
+        let (mut leader, mut entries) = (Leader::new(gateways), 0);
+        for now in (0..2000).step_by(25).map(ms) {
+            for id in 0..gateways {
+                entries += std::iter::from_fn(|| leader.send(now, id).ok()).count();
+            }
+            leader.poll(now);
+        }
+        // Three blocks that await their proofs, and the open one.
+        let mebibytes = (entries * ENTRY_BYTES) >> 20;
+        assert!((60..70).contains(&mebibytes), "{gateways}: {mebibytes}");
+    }
 }
 
 #[test]

@@ -97,6 +97,13 @@ fn packed_accounts_keep_nonces_of_any_size() {
         let hashed: Vec<_> = plain.values().map(|it| (it.id, it.hash())).collect();
         assert_eq!(tree.root(), subtree_root(&hashed, 0));
         assert!(tree.leaves_from([0; 32]).eq(plain.values().copied()));
+        let prefixes = Vec::from_iter(ids.iter().map(|id| *id.first_chunk().unwrap()));
+        for (prefix, found) in prefixes.iter().zip(tree.get_by_prefix(&prefixes)) {
+            assert_eq!(
+                found.as_ref(),
+                plain.values().find(|it| it.id[..16] == *prefix)
+            );
+        }
         for id in &ids {
             assert_eq!(tree.get(id).unwrap().as_ref(), plain.get(id));
             let path = tree.path(id).unwrap();

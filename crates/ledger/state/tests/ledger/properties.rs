@@ -241,6 +241,11 @@ impl Run {
                 Ok(expected)
             );
 
+            let prefix = *id.0.first_chunk().unwrap();
+            let first = model.accounts.iter().find(|(id, _)| id[..16] == prefix);
+            let first = first.map(|(id, leaf)| (AccountId(*id), *leaf));
+            assert_eq!(view.accounts_by_prefix(&[prefix]), [first]);
+
             let listed = view.accounts_from(id).map(|(id, leaf)| (id.0, leaf));
             assert!(listed.eq(model.accounts.range(id.0..).map(|(id, leaf)| (*id, *leaf))));
 
