@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use anyhow::Result;
 use rand::prelude::*;
-use tally_api::{AccountRow, Call, Cause, Refusal, ReplyBody, pb};
+use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_gateway_machine::{
-    self as machine, Block, Config, Output, Probed, Read, ReadKind, StreamId, limits::TICK,
+    self as machine, Config, Output, Probed, Read, ReadKind, Slice, StreamId, limits::TICK,
 };
 use tally_pool_link::Router;
 use tally_protocol::{Grant, SigningKey};
@@ -222,31 +222,23 @@ impl World {
                     world.tell_gateway(index, |it, now| it.handle_probe(now, replica, probed))
                 })
             }
-            Output::Follow {
+            Output::Watch {
                 stream,
                 replica,
-                request,
+                opening,
             } => {
-                let take = move |world: &mut World, summary| {
-                    let block = Block::check(&world.setting.headers, summary)?;
-                    world.tell_gateway(index, |it, now| it.handle_block(now, block))
+                let take = move |world: &mut World, slice| {
+                    let slice = Slice::check(&world.setting.headers, slice)?;
+                    world.tell_gateway(index, |it, now| it.handle_slice(now, stream, slice))
                 };
                 self.net.hang_up(self.gateways[index].feed.0, node);
-                let link = self.follow((node, replica), request, take, ended(stream));
+                let mut opening = opening.into_iter();
+                let first = opening.next().expect("one has the opening");
+                let link = self.open_watch((node, replica), first, take, ended(stream));
+                opening.for_each(|it| self.send_interest(link, node, it));
                 self.gateways[index].feed = (link, stream);
             }
-            Output::LoadAccounts {
-                stream, replica, ..
-            } => {
-                let take = move |world: &mut World, page: pb::AccountsPage| {
-                    let rows = AccountRow::unpack(&page.rows)?;
-                    world.tell_gateway(index, |it, now| {
-                        it.handle_accounts(now, stream, page.height, rows);
-                        it.handle_accounts_loaded(stream);
-                    })
-                };
-                self.list_accounts(node, replica, take, ended(stream));
-            }
+            Output::Interest(it) => self.send_interest(self.gateways[index].feed.0, node, it),
             Output::OpenOffers { stream, replica } => {
                 self.net.hang_up(self.gateways[index].offers.0, node);
                 let link = (self.net).open(node, Node::Replica(replica), SILENCE, ended(stream));

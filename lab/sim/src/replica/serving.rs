@@ -7,8 +7,7 @@ use anyhow::Result;
 use futures::{FutureExt, StreamExt, stream::BoxStream};
 use tally_api::{BlockSummary, Call, Cause, Refusal, ReplyBody, Request, Response, pb};
 use tally_gateway_machine::FIRST_MIRROR;
-use tally_protocol::AccountId;
-use tally_replica::{Answers, Failure, accounts_page};
+use tally_replica::{Answers, Failure};
 use tally_timing::HICCUP;
 
 use super::{Mirror, Replica};
@@ -172,34 +171,6 @@ impl World {
                     });
                 }
                 true
-            });
-    }
-
-    pub fn list_accounts(
-        &mut self,
-        from: Node,
-        index: usize,
-        done: impl FnOnce(&mut World, pb::AccountsPage) -> Result<()> + 'static,
-        if_lost: impl Act,
-    ) {
-        let node = node_of(index);
-        let link = self.net.open(from, node, SILENCE, if_lost);
-        self.net
-            .send(link, from, Kind::Accounts.bare(), move |world| {
-                let it = server(&mut world.replicas, &mut world.mirrors, index);
-                let (mut page, mut next) = accounts_page(&it.tip.view, AccountId([0; 32]));
-                while let Some((more, after)) = next.map(|from| accounts_page(&it.tip.view, from)) {
-                    (page.rows, next) = ([page.rows, more.rows].concat().into(), after);
-                }
-                match it.serves(world.net.now) {
-                    true => world
-                        .net
-                        .reply(link, node, Kind::Accounts.of(&page), |world| {
-                            done(world, page)
-                        }),
-                    false => world.net.hang_up(link, node),
-                }
-                Ok(())
             });
     }
 }

@@ -18,7 +18,6 @@ pub struct Watches {
     takers: BTreeMap<LinkId, Handler<Slice>>,
 }
 
-#[expect(dead_code, reason = "the gateway still follows the whole feed")]
 impl World {
     /// The `first` interest has the opening.
     pub fn open_watch(

@@ -77,7 +77,9 @@ impl World {
             last_arrival: self.now,
             began: None,
         };
-        follower.catch_up(&self.ledger, self.height_at(replica));
+        let frozen_at = self.figures().height.filter(|_| self.feed_is_frozen);
+        let newest = self.height_at(replica);
+        follower.catch_up(&self.ledger, frozen_at.map_or(newest, |it| it.min(newest)));
         self.follower = Some(follower);
         self.follows += 1;
         self.send_blocks();
@@ -151,12 +153,12 @@ impl World {
         if slice.block.is_none() {
             return false;
         }
-        if self.feed_is_frozen || self.now < self.feed_free {
-            return true;
+        if self.feed_is_frozen {
+            return Some(slice.height) > self.figures().height;
         }
-        if let Some((_, time)) = self.large_block.filter(|it| it.0 == slice.height)
-            && self.now < *follower.began.get_or_insert(self.now) + time
-        {
+        let large = self.large_block.filter(|it| it.0 == slice.height);
+        let ends = large.map(|(_, time)| *follower.began.get_or_insert(self.now) + time);
+        if self.now < self.feed_free || Some(self.now) < ends {
             let stream = follower.stream;
             for wait in [Duration::ZERO, BLOCK / 2] {
                 self.after(wait, move |it| it.gateway.handle_feed_bytes(it.now, stream));
