@@ -17,6 +17,7 @@ use tally_watch::{AccountKey, Contents, RegisterNews};
 
 pub struct Block {
     pub signed: SignedHeader,
+    hash: Hash,
     pub whole: Arc<tally_watch::Block>,
     pub intents: Vec<Intent>,
 }
@@ -185,6 +186,7 @@ impl Ledger {
             ),
         };
         self.blocks.push(Block {
+            hash: header.header.hash(),
             signed: header,
             whole: whole.into(),
             intents,
@@ -197,7 +199,12 @@ impl Ledger {
     }
 
     fn chain_tree(&self, count: u64) -> ListTree {
-        ListTree::new((0..count).map(|it| self.signed(it).header.hash()).collect())
+        ListTree::new(
+            self.blocks[..count as usize]
+                .iter()
+                .map(|it| it.hash)
+                .collect(),
+        )
     }
 
     fn path(&self, block: u64) -> BlockPath {
