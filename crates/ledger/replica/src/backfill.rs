@@ -466,12 +466,8 @@ mod tests {
             .unwrap();
         let gap = 1..header.height + 1;
         let ledger = Ledger::from_genesis(genesis.clone(), Vec::new()).unwrap();
-        let serving = Serving::new(Tip::new(
-            &network.keyring(),
-            header,
-            ledger.view().clone(),
-            None,
-        ));
+        let tip = Tip::new(&network.keyring(), header, ledger.view().clone(), None);
+        let serving = Serving::new(tip, crate::egress::Egress::unpaced());
         let backfill = Arc::new(Backfill {
             leader: Box::new(|| None),
             verifier: Arc::new(Verifier::new(genesis.clone())),

@@ -79,7 +79,10 @@ impl Chores {
                 Some(()) = self.running.next() => {}
                 () = sleep_until(driver.due_at().into()) => {
                     let disk_delay = self.consensus.disk_delay();
-                    driver.tell(|machine, now| machine.handle_timeout(now, disk_delay));
+                    driver.tell(|machine, now| {
+                        machine.handle_timeout(now, disk_delay);
+                        driver.egress.steer(|pacer, now| machine.pace(now, pacer));
+                    });
                 }
                 _ = looks.tick() => {
                     let missing = driver.missing(&self.archive);

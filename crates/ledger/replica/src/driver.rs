@@ -24,6 +24,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use crate::{
     apply::Step,
     backfill,
+    egress::Egress,
     feed::{
         Feed,
         cutter::{Cutter, Input},
@@ -87,7 +88,7 @@ impl Driver {
                 streams: BTreeMap::new(),
                 streams_opened: 0,
             }),
-            serving: Serving::new(tip),
+            serving: Serving::new(tip, Egress::paced()),
             headers: Feed::default(),
             cutter,
             stash: Stash::default(),

@@ -10,7 +10,8 @@
 //! 4. `peers` trades signatures. With a majority's, the block goes to the `feed`, which cuts it for each gateway.
 //! 5. `publish` puts it in the archive and makes it the tip that `reads` answer from, by [`Answers`].
 //!
-//! `checkpoint`, `backfill` and `history` work behind these.
+//! `checkpoint`, `backfill` and `history` work behind these, and `egress` keeps what can wait from
+//! filling the links.
 
 mod apply;
 mod authority;
@@ -20,6 +21,7 @@ mod checkpoint;
 mod chores;
 mod driver;
 mod duty;
+mod egress;
 mod feed;
 mod foreign;
 mod history;

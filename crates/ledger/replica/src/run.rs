@@ -26,6 +26,7 @@ use crate::{
     checkpoint::{CheckpointStore, Schedule},
     chores::Chores,
     driver::Driver,
+    egress::Paced,
     feed::{cutter, service::Feeds},
     foreign, history,
     intake::Intake,
@@ -319,13 +320,17 @@ async fn start(
         registrar: registrar.clone(),
         feeds: feeds.clone(),
     };
+    let egress = driver.egress.clone();
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(
-            VotersOnly(consensus.service()),
+            Paced(VotersOnly(consensus.service()), egress.clone()),
             &[Role::Replica, Role::Mirror],
         )
         .service(
-            source::server(archive.clone(), driver.clone()),
+            Paced(
+                source::server(archive.clone(), driver.clone()),
+                egress.clone(),
+            ),
             &[Role::Mirror],
         )
         .service(
@@ -333,10 +338,13 @@ async fn start(
             authority::CALLERS,
         )
         .service(
-            peers::server(archive, driver),
+            Paced(peers::server(archive, driver), egress.clone()),
             &[Role::Replica, Role::Mirror],
         )
-        .service(service.into_server(), service::CALLERS)
+        .service(
+            Paced(service.into_server(), egress.clone()),
+            service::CALLERS,
+        )
         .service(feeds.into_server(), service::CLIENTS)
         .service(restore.service(), restore::CALLERS)
         .service(restore.witness_service(), restore::WITNESSES)

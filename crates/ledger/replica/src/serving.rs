@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
 use tally_api::{Cause, Refusal};
-use tally_node::metrics::{self, Counter};
 use tally_protocol::Keyring;
 use tokio::sync::watch;
 
 use crate::{
     driver::time_since_boot,
+    egress::Egress,
     machine::{Permit, Tip},
 };
 
@@ -17,16 +17,18 @@ pub struct Serving {
     /// What reads are answered from.
     pub tip: watch::Sender<Arc<Tip>>,
     pub keyring: Keyring,
+    pub egress: Arc<Egress>,
     permit: RwLock<Permit>,
     /// The time since the boot.
     started: Duration,
 }
 
 impl Serving {
-    pub fn new(tip: Arc<Tip>) -> Arc<Self> {
+    pub fn new(tip: Arc<Tip>, egress: Egress) -> Arc<Self> {
         Arc::new(Self {
             keyring: tip.keyring.clone(),
             tip: watch::Sender::new(tip),
+            egress: egress.into(),
             permit: RwLock::default(),
             started: time_since_boot(),
         })
@@ -67,9 +69,4 @@ impl Serving {
     pub fn empty_tip(&self) {
         self.tip.send_modify(|tip| *tip = tip.emptied());
     }
-}
-
-pub fn sent_bytes(purpose: &str) -> Counter {
-    let help = "Bytes sent beside the log's, by what they were for";
-    metrics::counter_with("sent_bytes", help, &[("purpose", purpose)])
 }

@@ -7,6 +7,8 @@ use anyhow::Result;
 use tally_protocol::{Block, Entry, Header, encode};
 use tally_replica::mirror::{self, ASK_EVERY, Lease, replay};
 
+use tally_replica::rules::Purpose;
+
 use super::{Replica, SILENCE};
 use crate::disk::Disk;
 use crate::network::{Kind, LinkId, Node};
@@ -132,10 +134,16 @@ impl World {
         let tip = it.height();
         it.mirrored.retain(|link, &mut (mirror, ref mut next)| {
             while *next <= tip && net.peer(*link, node).is_some() && net.has_room(*link, node) {
+                let wait = it.pacer.wait(net.now, Purpose::Mirrors);
+                if !wait.is_zero() {
+                    net.wake(node, net.now + wait);
+                    break;
+                }
                 let block = self.oracle.block(*next).clone();
                 let entries = block.entries.iter().map(|it| it.entry.to_bytes().len());
                 let message =
                     Kind::Block.sized(encode(&block.signed).len() + entries.sum::<usize>());
+                (it.pacer).spend(net.now, Purpose::Mirrors, message.cost(net.scale).bytes);
                 net.send(*link, node, message, move |world| {
                     world.mirrors[mirror].unapplied.push_back(block);
                     world.mirrors[mirror].apply_waiting(&world.setting)

@@ -21,7 +21,7 @@ use tally_protocol::{
 use tally_replica::machine::{
     self, Attestations, AttestedBlock, ClosedBlock, EARLY_BLOCKS, Output, Permit,
 };
-use tally_replica::rules::{ClockNote, Uptime};
+use tally_replica::rules::{ClockNote, Pacer, Uptime};
 use tally_replica::{Feed, LedgerState, Tip, recall_headers, summarize};
 use tally_timing::HICCUP;
 
@@ -54,6 +54,9 @@ pub struct Replica {
     /// Counts its machine's starts.
     boot: u128,
     permit: Permit,
+    pacer: Pacer,
+    /// The reads that it holds back, for each purpose.
+    held: [VecDeque<serving::Held>; 3],
     feed: Feed,
     watches: watches::Watches,
     subscribers: BTreeMap<LinkId, serving::Subscriber>,
@@ -105,6 +108,8 @@ impl Replica {
             clock_note: None,
             boot: 1,
             permit: Permit::default(),
+            pacer: Pacer::new(now),
+            held: Default::default(),
             feed: Feed::default(),
             watches: Default::default(),
             subscribers: BTreeMap::new(),
@@ -199,7 +204,9 @@ impl World {
     pub fn poll_replica(&mut self, index: usize) -> Result<()> {
         let (now, date_ms) = (self.net.now, self.date_ms(index));
         let disk_delay = self.log.members[index].disk_delay(now);
-        (self.replicas[index].machine).handle_timeout(now, disk_delay);
+        let Replica { machine, pacer, .. } = &mut self.replicas[index];
+        machine.handle_timeout(now, disk_delay);
+        machine.pace(now, pacer);
         loop {
             while let Some(output) = self.replicas[index].machine.poll_output(now, date_ms) {
                 self.carry_out_for_replica(index, output)?;
@@ -211,6 +218,7 @@ impl World {
         self.send_attestations(index);
         self.feed_subscribers(index);
         self.send_slices(index);
+        self.answer_held(index)?;
         self.send_blocks(index);
         let due = self.replicas[index].machine.poll_timeout();
         self.net.wake(Node::Replica(index), due);

@@ -8,11 +8,13 @@ use futures::{FutureExt, StreamExt, stream::BoxStream};
 use tally_api::{BlockSummary, Call, Cause, Refusal, ReplyBody, Request, Response, pb};
 use tally_gateway_machine::FIRST_MIRROR;
 use tally_protocol::AccountId;
+use tally_replica::rules::{LONGEST_READ_WAIT, Purpose};
 use tally_replica::{Answers, Failure, accounts_page};
 use tally_timing::HICCUP;
 
 use super::{Mirror, Replica};
 use crate::network::{Act, Kind, LinkId, Node};
+use crate::setting::Time;
 use crate::world::World;
 
 /// A link between servers ends after this long with no byte.
@@ -23,6 +25,13 @@ const CALL_SILENCE: Duration = HICCUP.saturating_mul(4);
 /// `None` if the link failed.
 pub type Heard = Option<Result<Response, Refusal>>;
 pub(super) type Handler<T> = Rc<dyn Fn(&mut World, T) -> Result<()>>;
+
+pub struct Held {
+    since: Time,
+    link: LinkId,
+    request: Request,
+    done: Handler<Heard>,
+}
 
 pub struct Subscriber {
     summaries: BoxStream<'static, Result<pb::BlockSummary, tonic::Status>>,
@@ -75,8 +84,52 @@ impl World {
         };
         self.net
             .send(link, from, kind.of_request(&request), move |world| {
-                world.answer(index, link, request, done, 3)
+                let purpose = Purpose::of(&request.call);
+                if index >= FIRST_MIRROR || purpose == Purpose::Outcomes {
+                    return world.answer(index, link, request, done, 3);
+                }
+                let since = world.net.now;
+                (world.replicas[index].held[purpose as usize]).push_back(Held {
+                    since,
+                    link,
+                    request,
+                    done,
+                });
+                world.answer_held(index)
             });
+    }
+
+    /// Answers the reads that the pacer lets out, and refuses those that it has held too long.
+    pub(super) fn answer_held(&mut self, index: usize) -> Result<()> {
+        let (now, node) = (self.net.now, Node::Replica(index));
+        for purpose in [Purpose::Reads, Purpose::Pages] {
+            while let Replica { held, pacer, .. } = &mut self.replicas[index]
+                && let Some(Held { since, .. }) = held[purpose as usize].front()
+            {
+                let (wait, is_overdue) =
+                    (pacer.wait(now, purpose), now > *since + LONGEST_READ_WAIT);
+                let is_due = |_: &mut Held| is_overdue || wait.is_zero();
+                let Some(Held {
+                    link,
+                    request,
+                    done,
+                    ..
+                }) = held[purpose as usize].pop_front_if(is_due)
+                else {
+                    self.net.wake(node, now + wait);
+                    break;
+                };
+                if is_overdue {
+                    let refusal = Refusal::new(Cause::Overloaded, "too many reads wait");
+                    let message = Kind::Answer.of_reply(&refusal.clone().into());
+                    self.net.note(node, "reads that the pacer refused");
+                    (self.net).reply(link, node, message, move |it| done(it, Some(Err(refusal))));
+                } else {
+                    self.answer(index, link, request, done, 3)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A read that needs a later block is tried a few times more.
@@ -114,6 +167,9 @@ impl World {
             Some(Err(Failure::Refused(refusal))) => Err(refusal),
             Some(Err(failure)) => anyhow::bail!("a read failed: {failure:?}"),
         };
+        let body = (reply.clone()).map_or_else(ReplyBody::Refusal, ReplyBody::from);
+        let bytes = Kind::Answer.of_reply(&body).cost(self.net.scale).bytes;
+        (it.pacer).spend(self.net.now, Purpose::of(&request.call), bytes);
         if index >= FIRST_MIRROR && reply.is_ok() && request.call != Call::TIP {
             self.net.note(node, "reads that mirrors answered");
         }
@@ -121,7 +177,6 @@ impl World {
             true => Kind::Probe,
             false => Kind::Answer,
         };
-        let body = (reply.clone()).map_or_else(ReplyBody::Refusal, ReplyBody::from);
         self.net
             .reply(link, node, kind.of_reply(&body), move |world| {
                 done(world, Some(reply))

@@ -41,7 +41,7 @@ pub enum Input {
     Gap,
     EndStreams,
     Opened(StreamId, Outlet),
-    Interest(StreamId, Interest, OwnedSemaphorePermit),
+    Interest(StreamId, Box<Interest>, OwnedSemaphorePermit),
     Closed(StreamId),
     Stop,
 }
@@ -99,7 +99,7 @@ impl Cutter {
                     .clone()
                     .acquire_many_owned(cost(&interest, UNREAD_BYTES));
                 let room = room.await.expect("it is never closed");
-                _ = inbox.send(Input::Interest(id, interest, room));
+                _ = inbox.send(Input::Interest(id, interest.into(), room));
             }
             std::future::pending().await
         }));
@@ -129,7 +129,7 @@ pub fn run(inputs: &blocking::Receiver<Input>) {
         outlets: BTreeMap::new(),
         block_came: None,
         cut_seconds: metrics::histogram("cut_seconds", "The time to cut a block's slices"),
-        sent_bytes: crate::serving::sent_bytes("slices"),
+        sent_bytes: crate::egress::sent_bytes("slices"),
         counts: [
             metrics::gauge("watch_streams", "Gateways that take their blocks here"),
             metrics::gauge("watches", "The accounts and tags that they watch"),

@@ -9,8 +9,8 @@ use tally_timing::{HICCUP, READING_LIFE, SLOWEST_ANSWER};
 use super::{Output, Permit, Replica};
 use crate::{
     rules::{
-        Behind, Callers, ClockNote, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, Reading,
-        STALLED_AFTER, Slowness, Stall,
+        Behind, Callers, ClockNote, Clocks, Delays, Freshness, LOOK_EVERY, Pacer, PeerReport,
+        Reading, STALLED_AFTER, Slowness, Stall,
     },
     wire::{ProgressResponse, Reckoning},
 };
@@ -111,6 +111,12 @@ impl Replica {
             self.health.look_at = now + LOOK_EVERY;
             self.look(now, disk_delay);
         }
+    }
+
+    /// Call it after each [`Self::handle_timeout`].
+    pub fn pace(&mut self, now: Duration, pacer: &mut Pacer) {
+        pacer.handle_lateness(now, self.health.slowness.lateness());
+        self.health.slowness.handle_load(pacer.can_shed());
     }
 
     /// This replica's answer to a probe.

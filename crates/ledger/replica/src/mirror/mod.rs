@@ -35,6 +35,7 @@ use crate::{
     Settings, StartOver,
     backfill::Backfill,
     checkpoint::{CheckpointStore, Schedule},
+    egress::Egress,
     intake::check_checkpoint,
     links::Links,
     reads::Reads,
@@ -94,7 +95,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<()> {
     let newest = Header::clone(&tip.header);
     let driver = Arc::new(Driver {
         machine: Mutex::new(Mirror::new(folder.config.index, newest.clone())),
-        serving: Serving::new(tip),
+        serving: Serving::new(tip, Egress::unpaced()),
         headers: HeaderChecker::new(folder.keyring().clone()),
         staging: Staging::new(&data.path, check_checkpoint),
         stall: Mutex::default(),

@@ -4,6 +4,9 @@
 //! quick thread with a small budget, and only if that runs out on a slow one. So costly reads wait
 //! only for each other, and take no more than the slow threads. Those that need the object store
 //! have threads of their own too. One whose caller has gone is dropped.
+//!
+//! A read that the pacer holds back waits in the queue of its purpose, and is answered only once it may be
+//! sent. So it costs nothing meanwhile, and its answer is fresh.
 
 mod answers;
 mod budget;
@@ -14,12 +17,12 @@ mod side_by_side;
 use std::{
     sync::{Arc, Weak},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use tally_api::{
-    Answer, Call, Cause, Refusal, Response,
+    Answer, Call, Cause, Refusal, ReplyBody, Response,
     serve::{ConnectionId, Handler, Incoming, Responder},
 };
 use tally_archive::Archive;
@@ -36,7 +39,11 @@ use self::{
     budget::Budget,
     fair_queue::FairQueue,
 };
-use crate::{machine::Tip, rules::FRESH_FOR, serving::Serving};
+use crate::{
+    machine::Tip,
+    rules::{FRESH_FOR, LONGEST_READ_WAIT, Purpose},
+    serving::Serving,
+};
 
 /// A read that asks for a block further ahead than this is sent elsewhere at once.
 const MAX_LAG_BLOCKS: u64 = 10;
@@ -56,13 +63,18 @@ const MAX_INLINE_INTENT_BYTES: usize = 4096;
 const PREFETCHED_CALLS: usize = 32;
 
 /// A gateway's connection carries many callers, so each subject on it takes its own turn.
-type Queue = FairQueue<(ConnectionId, u64), Incoming>;
+/// Each read comes with the time after which the pacer may not hold it.
+type Queue = FairQueue<(ConnectionId, u64), (Incoming, Instant)>;
+
+/// Those of reads, which come first in [`Purpose::ALL`].
+const PURPOSES: usize = 3;
 
 pub struct Reads {
     keyring: Keyring,
     serving: Arc<Serving>,
     archive: Arc<Archive>,
-    quick: Arc<Queue>,
+    /// One for each purpose, so that no outcome waits behind a thread that the pacer holds.
+    quick: [Arc<Queue>; PURPOSES],
     slow: Arc<Queue>,
     remote: Arc<Queue>,
     waiting_for_height: Arc<Semaphore>,
@@ -87,7 +99,7 @@ impl Handler for Reads {
 
 impl Drop for Reads {
     fn drop(&mut self) {
-        self.quick.close();
+        self.quick.iter().for_each(|it| it.close());
         self.slow.close();
         self.remote.close();
     }
@@ -106,7 +118,7 @@ impl Reads {
             keyring,
             serving,
             archive,
-            quick: queue(),
+            quick: std::array::from_fn(|_| queue()),
             slow: queue(),
             remote: queue(),
             waiting_for_height: Arc::new(Semaphore::new(MAX_WAITING_FOR_HEIGHT)),
@@ -115,9 +127,12 @@ impl Reads {
             refused: metrics::counter("reads_refused", "Reads refused, for any cause"),
             abandoned: metrics::counter("reads_abandoned", "Reads whose caller left first"),
         });
-        let quick = ("read-quick", &reads.quick, Budget::quick as fn() -> _);
+        let quick =
+            (reads.quick.each_ref()).map(|it| ("read-quick", it, Budget::quick as fn() -> _));
         let slow = ("read-slow", &reads.slow, Budget::full as fn() -> _);
-        for (name, queue, budget) in [&[quick; QUICK_THREADS][..], &[slow; SLOW_THREADS]].concat() {
+        for (name, queue, budget) in
+            [quick.repeat(QUICK_THREADS), vec![slow; SLOW_THREADS]].concat()
+        {
             let (reads, queue) = (Arc::downgrade(&reads), queue.clone());
             let thread = thread::Builder::new().name(name.to_owned());
             thread.spawn(move || Self::work(&reads, &queue, budget))?;
@@ -132,16 +147,16 @@ impl Reads {
     }
 
     fn work(reads: &Weak<Self>, queue: &Queue, budget: fn() -> Budget) {
-        while let Some(call) = queue.pop()
+        while let Some((call, deadline)) = queue.pop()
             && let Some(reads) = reads.upgrade()
         {
-            reads.answer_from_disk(call, budget());
+            reads.answer_in_turn(call, deadline, budget());
         }
     }
 
     /// Returns the calls that need a later block.
     fn answer_or_queue(&self, calls: Vec<Incoming>) -> Vec<Incoming> {
-        let (mut early, mut queued) = (Vec::new(), Vec::new());
+        let (mut early, mut queued) = (Vec::new(), [const { Vec::new() }; PURPOSES]);
         let tip = self.serving.lease();
         let mut calls = calls.into_iter();
         for number in 0.. {
@@ -155,24 +170,28 @@ impl Reads {
                 tip.view.prefetch_accounts(&accounts);
             }
             let Some(call) = calls.next() else { break };
+            let purpose = Purpose::of(&call.request.call);
             match &tip {
                 Err(refusal) => self.refuse(call.responder, refusal.clone()),
                 Ok((tip, _)) if tip.header.height < needed_height(&call.request) => {
                     early.push(call)
                 }
+                Ok(_) if !self.serving.egress.is_clear(purpose) => {
+                    queued[purpose as usize].push(call)
+                }
                 Ok((tip, time_left)) => {
                     match self.answer_from_memory(tip, &call.request.call).transpose() {
                         Some(result) => {
                             let result = result.map(|it| with_age(it, *time_left));
-                            self.respond(call.responder, tip, result);
+                            self.respond(call, tip, result);
                         }
-                        None => queued.push(call),
+                        None => queued[purpose as usize].push(call),
                     }
                 }
             }
         }
-        if !queued.is_empty() {
-            self.queue(&self.quick, queued);
+        for (queue, calls) in self.quick.iter().zip(queued).filter(|it| !it.1.is_empty()) {
+            self.queue(queue, calls);
         }
         early
     }
@@ -220,14 +239,18 @@ impl Reads {
         }
     }
 
-    fn answer_from_disk(&self, call: Incoming, mut budget: Budget) {
+    fn answer_in_turn(&self, call: Incoming, deadline: Instant, mut budget: Budget) {
         if call.responder.is_gone() {
             self.abandoned.inc();
             return;
         }
+        let purpose = Purpose::of(&call.request.call);
+        if !self.serving.egress.await_turn(purpose, deadline) {
+            return self.refuse(call.responder, overloaded());
+        }
         // It takes the tip anew, so that the queue keeps no old state alive.
-        let tip = match self.serving.serving_tip() {
-            Ok(tip) => tip,
+        let (tip, time_left) = match self.serving.lease() {
+            Ok(lease) => lease,
             Err(refusal) => return self.refuse(call.responder, refusal),
         };
         match self.answers(&tip).answer(&call.request.call, &mut budget) {
@@ -244,13 +267,14 @@ impl Reads {
                 });
             }
             Err(Failure::Remote) => self.queue(&self.remote, vec![call]),
-            result => self.respond(call.responder, &tip, result),
+            result => self.respond(call, &tip, result.map(|it| with_age(it, time_left))),
         }
     }
 
     fn queue(&self, queue: &Queue, calls: Vec<Incoming>) {
         let sender = |call: &Incoming| (call.responder.connection(), subject(&call.request.call));
-        for call in queue.push(calls.into_iter().map(|call| (sender(&call), call))) {
+        let deadline = Instant::now() + LONGEST_READ_WAIT;
+        for (call, _) in queue.push(calls.into_iter().map(|it| (sender(&it), (it, deadline)))) {
             self.refuse(call.responder, overloaded());
         }
     }
@@ -260,12 +284,14 @@ impl Reads {
         Answers { tip, archive }
     }
 
-    fn respond(&self, responder: Responder, tip: &Tip, result: Result<Answer, Failure>) {
+    fn respond(&self, call: Incoming, tip: &Tip, result: Result<Answer, Failure>) {
+        let Incoming { request, responder } = call;
         match result {
             Ok(answer) => {
                 self.served.inc();
-                let height = tip.header.height;
-                responder.respond(Ok(Response::new(height, answer)));
+                let reply = ReplyBody::from(Response::new(tip.header.height, answer));
+                (self.serving.egress).spend(Purpose::of(&request.call), reply.encoded_len());
+                responder.reply(reply);
             }
             Err(Failure::Refused(refusal)) => self.refuse(responder, refusal),
             Err(Failure::Costly | Failure::Remote) => self.refuse(responder, overloaded()),

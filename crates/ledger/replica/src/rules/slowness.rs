@@ -123,6 +123,7 @@ pub struct Slowness {
     replicas: BTreeMap<u32, Replica>,
     looked_at: Option<Duration>,
     led_at: Option<Duration>,
+    can_shed: bool,
     /// The present one, or the last.
     rest: Option<Rest<Duration>>,
 }
@@ -161,6 +162,7 @@ impl Slowness {
             replicas: (0..replicas).map(|it| (it, Replica::default())).collect(),
             looked_at: None,
             led_at: None,
+            can_shed: false,
             rest: None,
         }
     }
@@ -241,6 +243,13 @@ impl Slowness {
         report.map(|(_, report)| report).unwrap_or_default()
     }
 
+    /// By how much this replica's links or blocks are later than they should be.
+    pub fn lateness(&self) -> Duration {
+        let own = self.own_report();
+        let behind = own.delays[Delay::Behind].saturating_sub(Delay::Behind.tolerated());
+        own.excess(Delay::Link).max(behind)
+    }
+
     /// Each slow replica, with the cause and its size.
     pub fn slow(&self) -> impl Iterator<Item = (u32, Delay, Duration)> {
         self.replicas.iter().filter_map(|(index, replica)| {
@@ -249,10 +258,19 @@ impl Slowness {
         })
     }
 
+    /// While this replica can still send less, its own load may be what makes it slow. Its successor
+    /// would inherit that load, with a log's on top.
+    pub fn handle_load(&mut self, can_shed: bool) {
+        self.can_shed = can_shed;
+    }
+
     /// For the leader, after a look: the follower to hand over to, if it should.
     pub fn poll_successor(&mut self, now: Duration) -> Option<u32> {
         let (me, own) = (&self.replicas[&self.me], self.own_report());
         let delay = me.worse_at.filter(|_| me.is_shown_slow)?;
+        if self.can_shed && !matches!(delay, Delay::Disk | Delay::Paused) {
+            return None;
+        }
         let is_urgent = own.delays[delay] > STALL / 2;
         let is_well = |(index, report): &(u32, PeerReport)| {
             delay.is_far_worse(&own, report)

@@ -6,6 +6,7 @@ mod credits;
 mod leading;
 mod mirroring;
 mod outages;
+mod pacing;
 mod proving;
 mod quorum;
 mod slowness;

@@ -281,3 +281,25 @@ fn a_leader_whose_link_drops_large_packets_hands_over_and_is_named() {
     let everywhere = |now, _, _| ailing(Delay::LargePackets, now);
     assert_eq!(run(5, 40_000, everywhere), (vec![], vec![]));
 }
+
+#[test]
+fn a_leader_whose_link_is_late_hands_over_only_once_it_has_nothing_left_to_shed() {
+    let mut leader = Slowness::new(0, 3);
+    let well = PeerReport {
+        is_serving: true,
+        ..PeerReport::default()
+    };
+    let mut successors = Vec::new();
+    for (round, trip) in (0..).zip([10, 200, 200, 200, 200, 200, 200, 200, 200]) {
+        let now = ms(200 * round + trip);
+        for peer in [1, 2] {
+            leader.handle_asked(ms(200 * round), peer);
+            leader.handle_answer(now, peer, well);
+        }
+        leader.handle_load(round < 8);
+        leader.handle_look(now, ms(0), ms(0), true);
+        assert_eq!(leader.lateness(), ms(trip - 10));
+        successors.push(leader.poll_successor(now));
+    }
+    assert_eq!(successors, [vec![None; 8], vec![Some(1)]].concat());
+}
