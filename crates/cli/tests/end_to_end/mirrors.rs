@@ -5,7 +5,7 @@ use std::{cell::Cell, fs};
 use futures::future::join_all;
 use tally_api::{Call, Cause};
 use tally_client::{CheckedReader, Client, Link};
-use tally_cluster::Reading;
+use tally_cluster::{Operator, Reading};
 use tally_node::{Peer, Role};
 use tally_protocol::AccountId;
 
@@ -54,23 +54,23 @@ async fn metric(network: &Network, node: Peer, name: &str) -> Option<f64> {
 }
 
 /// Until each gateway sends its reads to the mirror, or until it sends them elsewhere.
-async fn wait_for_reads(network: &Network, go_to_the_mirror: bool) {
+async fn wait_for_reads(network: &Network, operator: &Operator, go_to_the_mirror: bool) {
     /// Far more than the gateways' probes could come to meanwhile.
     const READS: usize = 200;
-    // The mirror may be newer than `network`'s view of the folder.
-    let operator = tally_cluster::Operator::open(network.operator().folder().path()).unwrap();
-    let served =
-        async || Reading::parse(&operator.metrics(MIRROR).await.ok()?).get("reads_served_total");
+    let asked = async || {
+        let metrics = Reading::parse(&operator.metrics(MIRROR).await.ok()?);
+        Some(metrics.get("reads_served_total")? + metrics.get("reads_refused_total")?)
+    };
     for gateway in network.nodes_of(Role::Gateway) {
         let client = network.gateway(gateway.index as _);
         let have_moved = async || {
-            let before = served().await?;
+            let before = asked().await?;
             let read = |_| client.call(Call::Account(AccountId(rand::random())).at_least(0));
             let are_answered = join_all((0..READS).map(read))
                 .await
                 .iter()
                 .all(Result::is_ok);
-            let is_used = served().await? >= before + READS as f64;
+            let is_used = asked().await? >= before + READS as f64;
             (are_answered && is_used == go_to_the_mirror).then_some(())
         };
         eventually("the gateway's reads have moved", have_moved).await;
@@ -128,7 +128,7 @@ async fn reads_stay_right_while_a_mirror_is_killed_paused_rolled_back_and_wiped(
             network.folder_path(MIRROR).join("data"),
             network.dir().join("saved"),
         );
-        wait_for_reads(&network, true).await;
+        wait_for_reads(&network, network.operator(), true).await;
         network.pause(MIRROR).unwrap();
         load_goes_on().await;
         network.resume(MIRROR).unwrap();
@@ -194,7 +194,7 @@ async fn a_mirror_never_serves_the_blocks_that_a_resume_has_left_behind() {
     assert!(tip.restored_ms > 0);
     assert_eq!(answer.proof.check(&tip, &account).unwrap(), before);
     wait_for_whole_copy(&network).await;
-    wait_for_reads(&network, true).await;
+    wait_for_reads(&network, network.operator(), true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -220,7 +220,7 @@ async fn a_mirror_is_added_and_revoked_on_a_running_network_with_no_new_charter(
     );
     let grown = tally_cluster::LocalCluster::open(TALLY.as_ref(), network.dir()).unwrap();
     grown.start(MIRROR).unwrap();
-    wait_for_reads(&network, true).await;
+    wait_for_reads(&network, grown.operator(), true).await;
     let (mut payer, shop) = (network.account(), network.account());
     network.pay(&mut payer, &shop, 1).await;
     assert!(
@@ -235,7 +235,7 @@ async fn a_mirror_is_added_and_revoked_on_a_running_network_with_no_new_charter(
         .tally(&["credential", "revoke", "mirror-0"])
         .await
         .success();
-    wait_for_reads(&network, false).await;
+    wait_for_reads(&network, grown.operator(), false).await;
     let is_shut_out = async || grown.status(MIRROR).await.ok().filter(|it| !it.ready);
     eventually("the replicas refuse it", is_shut_out).await;
     network.pay(&mut payer, &shop, 1).await;
@@ -273,7 +273,7 @@ async fn a_mirror_deletes_its_oldest_blocks_and_a_replica_answers_for_them() {
         answer.err().filter(|it| it.cause() == Cause::NotHereYet)
     };
     eventually("the block is deleted", is_deleted).await;
-    wait_for_reads(&network, true).await;
+    wait_for_reads(&network, network.operator(), true).await;
     let later = network.pay(&mut payer, &shop, 1).await;
     network
         .commit(&shop.sign(network.consuming(&shop, &[&paid, &later]).await))
