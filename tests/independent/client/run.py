@@ -81,7 +81,8 @@ class Options:
 def is_offered(scenario: Scenario, options: Options) -> bool:
     """No rotation suits both a prover of release 0.5.0 and a later one."""
     opening = (options.network / "operator/opening").read_bytes()
-    began_new = uint(RELEASE, 2) + uint(Change.RULEBOOK, 1) + FIRST_RULEBOOK in opening
+    rulebook = uint(Change.RULEBOOK, 1) + FIRST_RULEBOOK
+    began_new = any(uint(release, 2) + rulebook in opening for release in (RELEASE, RELEASE + 1))
     return scenario is not scenarios.rotate_key or began_new or (options.out / UPGRADED).exists()
 
 

@@ -289,17 +289,18 @@ fn a_leader_whose_link_is_late_hands_over_only_once_it_has_nothing_left_to_shed(
         is_serving: true,
         ..PeerReport::default()
     };
-    let mut successors = Vec::new();
-    for (round, trip) in (0..).zip([10, 200, 200, 200, 200, 200, 200, 200, 200]) {
-        let now = ms(200 * round + trip);
+    let mut first_hand_over = None;
+    for now in (0..3000).step_by(25) {
         for peer in [1, 2] {
-            leader.handle_asked(ms(200 * round), peer);
-            leader.handle_answer(now, peer, well);
+            // The first round trip takes 25 ms, and each later one 200.
+            if now % 200 == 25 {
+                leader.handle_answer(ms(now), peer, well);
+            }
+            leader.handle_asked(ms(now), peer);
         }
-        leader.handle_load(round < 8);
-        leader.handle_look(now, ms(0), ms(0), true);
-        assert_eq!(leader.lateness(), ms(trip - 10));
-        successors.push(leader.poll_successor(now));
+        leader.handle_load(now < 2000);
+        leader.handle_look(ms(now), ms(0), ms(0), true);
+        first_hand_over = first_hand_over.or(leader.poll_successor(ms(now)).map(|_| now));
     }
-    assert_eq!(successors, [vec![None; 8], vec![Some(1)]].concat());
+    assert_eq!((first_hand_over, leader.lateness()), (Some(2000), ms(175)));
 }
