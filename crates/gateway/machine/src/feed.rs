@@ -64,7 +64,7 @@ impl Feed {
 
     pub fn forget<C>(&mut self, out: &mut Outbox<C>) {
         *self = Self::new(out.now, self.index as u32);
-        out.watches.close();
+        out.watches.close(out.now);
     }
 
     pub fn source(&self) -> Option<usize> {
@@ -93,7 +93,7 @@ impl Feed {
 
     pub fn stream_ended<C>(&mut self, stream: StreamId, out: &mut Outbox<C>) {
         if self.open.take_if(|it| it.stream == stream).is_some() {
-            out.watches.close();
+            out.watches.close(out.now);
             self.failures += 1;
             self.open_at = out.now + TICK * u32::from(self.failures > 1);
         }
@@ -155,11 +155,14 @@ impl Feed {
         let first = usable.iter().position(|it| *it == best).unwrap_or(0);
         let replica = usable[(first + self.failures) % usable.len()];
         let stream = out.new_stream();
-        let opening = out.watches.open(Opening {
-            from_height: height.map(|height| height + 1),
-            release: tally_protocol::RELEASE.into(),
-            ..Opening::default()
-        });
+        let opening = out.watches.open(
+            now,
+            Opening {
+                from_height: height.map(|height| height + 1),
+                release: tally_protocol::RELEASE.into(),
+                ..Opening::default()
+            },
+        );
         out.outputs.push_back(Output::Watch {
             stream,
             replica,

@@ -233,8 +233,8 @@ pub const IDLE_WATCHES: usize = 1 << 20;
 pub const INTEREST_SPACING: Duration = part(PROOF, 1, 50);
 /// A replica looks so many accounts up in a few milliseconds, for which a block may wait.
 pub const KEYS_IN_INTEREST: usize = 8 << 10;
-/// A call waits so long for its account's row, which outlasts a round trip to another region.
-pub const ROW_WAIT: Duration = part(tally_timing::REGION_ROUND_TRIP, 2, 1);
+/// Rows that take longer are late, and jobs are proved without them. It outlasts a round trip to another region.
+pub const ROW_WAIT: Duration = part(tally_timing::REGION_ROUND_TRIP, 3, 2);
 /// A slice is late once another replica has had its block for this long, beyond the way here.
 pub const LATE_SLICE: Duration = part(HICCUP, 3, 2);
 /// About what each watch adds to a move to another replica.

@@ -143,6 +143,7 @@ impl<C: Caller> Gateway<C> {
             chain => {
                 let known = chain.take().map(|old| (old.revoked, old.requirements));
                 self.jobs.doubt_all();
+                self.out.watches.restart_wait(now);
                 let chain = chain.insert(Chain::new(now, header, signed));
                 (chain.revoked, chain.requirements) = known.unwrap_or_default();
                 chain

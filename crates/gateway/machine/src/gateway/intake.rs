@@ -16,7 +16,7 @@ use crate::{
     lanes::{Gate, Lanes, Recent, shed_refusal},
     limits::{
         LANE_BYTES, LANE_WAIT, LONGEST_CLAIM_PAUSE, LONGEST_SHED_PAUSE, LONGEST_UNASKED_PAUSE,
-        ROW_WAIT, SHED_MEMORY, SHED_PAUSE, SMALLEST_BACKLOG, WATCH_LINGER,
+        SHED_MEMORY, SHED_PAUSE, SMALLEST_BACKLOG, WATCH_LINGER,
     },
     offers::millis,
     outbox::Asker,
@@ -43,8 +43,8 @@ impl Shedding {
 }
 
 pub(super) struct Intake<C> {
-    /// Calls that wait for their accounts' rows, each until a time, and their memory.
-    unsorted: VecDeque<(Instant, Arrival<C>)>,
+    /// Calls that wait for their accounts' rows, and their memory.
+    unsorted: VecDeque<Arrival<C>>,
     unsorted_bytes: usize,
     lanes: Lanes<Arrival<C>>,
     /// In the units of [`Lane::work`].
@@ -160,7 +160,7 @@ impl<C: Caller> Gateway<C> {
         match self.watch_account(&arrival.call) {
             true => {
                 self.intake.unsorted_bytes += arrival.call.memory();
-                self.intake.unsorted.push_back((now + ROW_WAIT, arrival));
+                self.intake.unsorted.push_back(arrival);
             }
             false => self.sort(arrival),
         }
@@ -173,22 +173,21 @@ impl<C: Caller> Gateway<C> {
             return false;
         };
         (self.out.watches.accounts).try_keep(now, intent.slot.0, WATCH_LINGER)
-            && self.lacks_row(call)
+            && self.awaits_row(call)
             && self.fitness.unfit().is_none()
-            && !self.out.reads.is_outage()
             && self.intake.unsorted_bytes < LANE_BYTES
     }
 
-    fn lacks_row(&self, call: &Decoded) -> bool {
-        (self.chain.as_ref().zip(call.intent.as_ref()))
-            .is_some_and(|(chain, intent)| chain.accounts.get(&intent.slot.0).is_none())
+    fn awaits_row(&self, call: &Decoded) -> bool {
+        !self.out.watches.are_late(self.out.now)
+            && (self.chain.as_ref().zip(call.intent.as_ref()))
+                .is_some_and(|(chain, intent)| chain.accounts.get(&intent.slot.0).is_none())
     }
 
-    /// Rows come in the order of their calls. One that is late is not waited for.
+    /// Rows come in the order of their calls.
     pub(super) fn sort_waiting_calls(&mut self) {
-        while let Some((until, first)) = self.intake.unsorted.front()
-            && (*until <= self.out.now || !self.lacks_row(&first.call))
-            && let Some((_, arrival)) = self.intake.unsorted.pop_front()
+        while (self.intake.unsorted.front()).is_some_and(|it| !self.awaits_row(&it.call))
+            && let Some(arrival) = self.intake.unsorted.pop_front()
         {
             self.intake.unsorted_bytes -= arrival.call.memory();
             self.sort(arrival);

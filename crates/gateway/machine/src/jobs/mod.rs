@@ -78,6 +78,8 @@ pub(crate) struct Jobs<C> {
     early: Vec<JobId>,
     /// They wait for their accounts' rows.
     rowless: BTreeSet<(AccountKey, JobId)>,
+    /// Those of them that go on without it, if rows are late by the next tick.
+    next_tick: Vec<JobId>,
     verifying: Verifying,
     to_send: ToSend,
     pub peers: Peers,
@@ -146,6 +148,7 @@ impl<C: Caller> Jobs<C> {
             marked: VecDeque::new(),
             early: Vec::new(),
             rowless: BTreeSet::new(),
+            next_tick: Vec::new(),
             verifying: Verifying::new(now, config.cores),
             to_send: ToSend::default(),
             admission: Admission::new(now),

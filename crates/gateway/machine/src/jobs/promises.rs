@@ -49,7 +49,8 @@ impl<C: Caller> Jobs<C> {
         }
         // With no row it may have committed unseen. In an outage its sender still hears that it is queued.
         let is_undecided = job.account == Account::Extended || chain.is_undecided(&job.intent);
-        let is_open = is_undecided || (job.account == Account::Awaited && self.proves_blind());
+        let is_open =
+            is_undecided || (job.account == Account::Awaited && out.watches.are_late(now));
         // The kernel's checks come first, so that a phone which leaves misses no refusal.
         let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
         let is_checked =

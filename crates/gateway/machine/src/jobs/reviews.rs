@@ -24,9 +24,8 @@ pub(crate) enum Blocks {
 impl<C: Caller> Jobs<C> {
     pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, blocks: Blocks) {
         let now = out.now;
-        if std::mem::replace(&mut self.blocks, blocks) == Blocks::Coming && self.proves_blind() {
-            self.marked.extend(self.rowless.iter().map(|it| it.1));
-        }
+        self.blocks = blocks;
+        self.marked.extend(self.next_tick.drain(..));
         self.note_tick(now);
         self.peers.cannot_write = self.journal.is_stuck(now);
         self.log_queue.tick(now, self.to_send.bytes());
@@ -79,11 +78,6 @@ impl<C: Caller> Jobs<C> {
                 None => {}
             }
         }
-    }
-
-    /// In an outage no row may come, and the pool must still prove on.
-    pub(super) fn proves_blind(&self) -> bool {
-        self.blocks != Blocks::Coming
     }
 
     fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {

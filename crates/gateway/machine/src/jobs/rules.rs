@@ -111,9 +111,13 @@ impl<C: Caller> Jobs<C> {
             Ground::Unknown => {
                 job.account = Account::Awaited;
                 self.rowless.insert((job.slot().0, id));
+                if !out.watches.are_late(out.now) {
+                    self.next_tick.push(id);
+                    return Ok(());
+                }
                 let footing = self.parents_footing(&self.table[id]);
                 match footing.unwrap_or(Footing::FIRM) {
-                    it if it.lineage > Lineage::Broken && self.proves_blind() => it.blind(),
+                    it if it.lineage > Lineage::Broken => it.blind(),
                     _ => return Ok(()),
                 }
             }

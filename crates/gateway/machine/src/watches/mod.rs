@@ -17,7 +17,7 @@ use self::keys::Keys;
 use crate::{
     accounts::AccountKey,
     chain::Chain,
-    limits::{INTEREST_SPACING, KEYS_IN_INTEREST},
+    limits::{INTEREST_SPACING, KEYS_IN_INTEREST, ROW_WAIT},
 };
 
 #[derive(Default)]
@@ -25,6 +25,8 @@ pub(crate) struct Watches {
     pub accounts: Keys<AccountKey>,
     pub tags: Keys<Tag>,
     told: Option<Told>,
+    /// The interests whose rows have not come, oldest first: each one's serial, and when it was sent.
+    asked: VecDeque<(u64, Instant)>,
 }
 
 /// What the open stream has been told.
@@ -43,7 +45,7 @@ struct Told {
 
 impl Watches {
     /// The first messages of a new stream.
-    pub fn open(&mut self, opening: Opening) -> Vec<Interest> {
+    pub fn open(&mut self, now: Instant, opening: Opening) -> Vec<Interest> {
         self.accounts.unname_all();
         self.tags.unname_all();
         let (mut told, mut opening, mut interests) = (Told::default(), Some(opening), Vec::new());
@@ -54,12 +56,29 @@ impl Watches {
             });
         }
         interests.last_mut().expect("one opens").ends_opening = true;
+        self.await_only(now, told.sent);
         self.told = Some(told);
         interests
     }
 
-    pub fn close(&mut self) {
+    pub fn close(&mut self, now: Instant) {
         self.told = None;
+        self.await_only(now, u64::MAX);
+    }
+
+    /// Rows that were late on the last stream stay so.
+    fn await_only(&mut self, now: Instant, serial: u64) {
+        self.asked = [(serial, self.asked.front().map_or(now, |it| it.1))].into();
+    }
+
+    /// After a gap every row is needed anew, and none is late yet.
+    pub fn restart_wait(&mut self, now: Instant) {
+        self.asked.iter_mut().for_each(|it| it.1 = now);
+    }
+
+    /// As in an outage, or behind a slow link. Nothing waits for a row meanwhile, except a batch.
+    pub fn are_late(&self, now: Instant) -> bool {
+        (self.asked.front()).is_some_and(|(_, sent)| now >= *sent + ROW_WAIT)
     }
 
     fn has_unnamed(&self) -> bool {
@@ -80,7 +99,9 @@ impl Watches {
         (self.told.as_ref()).filter(|it| it.not_before <= Some(now) && self.has_news(it))?;
         let told = self.told.as_mut()?;
         told.not_before = Some(now + INTEREST_SPACING);
-        Some(told.next(&mut self.accounts, &mut self.tags))
+        let interest = told.next(&mut self.accounts, &mut self.tags);
+        (self.asked).extend((!interest.add_accounts.is_empty()).then_some((interest.serial, now)));
+        Some(interest)
     }
 
     /// Whether the open stream has put any key in force.
@@ -98,6 +119,7 @@ impl Watches {
             return Vec::new();
         };
         told.answered = serial.clamp(told.answered, told.sent);
+        while self.asked.pop_front_if(|it| it.0 <= serial).is_some() {}
         let answered =
             std::iter::from_fn(|| told.unanswered_tags.pop_front_if(|it| it.0 <= serial));
         answered.flat_map(|(_, tags)| tags).collect()

@@ -214,8 +214,8 @@ fn a_job_that_was_proved_blind_is_neither_sent_nor_promised_until_its_row_has_co
     let made_up = world.child(&world.rival(&real, 1));
     let [next, other] = [world.first(2), world.child(&world.first(2))];
     let phones = [&made_up, &next, &other].map(|it| world.prove(it));
-    world.run(800);
-    assert_eq!(world.pool.proofs, 0);
+    world.run(140);
+    assert_eq!(world.pool.jobs_sent, 0);
     world.run(3000);
     assert!(phones.iter().all(Phone::is_only_queued));
     assert_eq!((world.pool.proofs, world.ledger.logged), (3, 0));
