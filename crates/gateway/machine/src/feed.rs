@@ -11,7 +11,7 @@ use crate::{
     Caller, Output, StreamId,
     limits::{
         LATE_SLICE, LONGEST_BLOCK, LONGEST_PROBATION, MOVING_A_WATCH, NAMING_A_WATCH, PROBE_PERIOD,
-        SILENCE, TICK,
+        ROW_WAIT, SILENCE, TICK,
     },
     outbox::Outbox,
     replicas::Replicas,
@@ -107,6 +107,7 @@ impl Feed {
         out: &mut Outbox<C>,
     ) {
         let (now, usable) = (out.now, replicas.usable());
+        out.watches.is_far = (self.source()).is_some_and(|it| replicas.delay_to(it) > ROW_WAIT);
         if usable.is_empty() || replicas.highest() <= height {
             self.last_level = now;
         }

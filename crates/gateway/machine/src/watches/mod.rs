@@ -24,6 +24,8 @@ use crate::{
 pub(crate) struct Watches {
     pub accounts: Keys<AccountKey>,
     pub tags: Keys<Tag>,
+    /// A round trip to the replica is so long that no row can be in time.
+    pub is_far: bool,
     told: Option<Told>,
     /// The interests whose rows have not come, oldest first: each one's serial, and when it was sent.
     asked: VecDeque<(u64, Instant)>,
@@ -78,7 +80,7 @@ impl Watches {
 
     /// As in an outage, or behind a slow link. Nothing waits for a row meanwhile, except a batch.
     pub fn are_late(&self, now: Instant) -> bool {
-        (self.asked.front()).is_some_and(|(_, sent)| now >= *sent + ROW_WAIT)
+        self.is_far || (self.asked.front()).is_some_and(|(_, sent)| now >= *sent + ROW_WAIT)
     }
 
     fn has_unnamed(&self) -> bool {
