@@ -107,7 +107,8 @@ impl Feed {
         out: &mut Outbox<C>,
     ) {
         let (now, usable) = (out.now, replicas.usable());
-        out.watches.is_far = (self.source()).is_some_and(|it| replicas.delay_to(it) > ROW_WAIT);
+        out.watches.is_far =
+            (self.source()).is_some_and(|it| replicas.latest_round_trip(now, it) > ROW_WAIT);
         if usable.is_empty() || replicas.highest() <= height {
             self.last_level = now;
         }

@@ -189,6 +189,10 @@ impl Replicas {
         self.is_reachable(replica) && it.delay_at(now) <= REPLICA_MARGIN.limit(it.delay)
     }
 
+    pub fn latest_round_trip(&self, now: Instant, replica: usize) -> Duration {
+        self.all[replica].latest_round_trip(now)
+    }
+
     /// A new stream waits a round trip for its first answer. That is worth it if it is short, or much
     /// shorter than the old one's. When the gateway's own link turns slow, neither holds.
     pub fn is_worth_moving(&self, now: Instant, from: usize, to: usize) -> bool {
