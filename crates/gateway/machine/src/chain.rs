@@ -163,11 +163,6 @@ impl Chain {
         self.tip_came + interval.max(genesis.reclaim_block()) + SILENCE
     }
 
-    /// How late the next block is.
-    pub fn overdue(&self, now: Instant) -> Duration {
-        now.duration_since(self.tip_came + Duration::from_millis(self.tip().interval_ms.into()))
-    }
-
     /// How far blocks are stretched, and how overdue a replica has shown the next to be.
     pub fn extra_wait(&self, genesis: &Genesis) -> Duration {
         let interval = Duration::from_millis(self.tip().interval_ms.into());

@@ -169,6 +169,9 @@ pub const RECEIPT_GROUP: usize = 2048;
 /// takes nothing gets four times as long, since a large batch may be on its way.
 pub const ROUTE_STALL: Duration = part(STALL, 1, 4);
 
+/// A batch that is this late has met a queue, and no mere hiccup.
+pub const LATE_LOG: Duration = part(HICCUP, 3, 1);
+
 /// Reads go to one replica for this long, so that they share a write, and then to the next.
 pub const READS_TOGETHER: Duration = part(ZONE_ROUND_TRIP, 1, 2);
 
@@ -181,10 +184,6 @@ pub const READ_WINDOW: usize = 16 << 20;
 pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
 /// What is left of it while the replicas have no room: a dozen small reads, or one page.
 pub const LEAST_READ_WINDOW: usize = 32 << 10;
-/// A batch or a block that is this late has met a queue, and no mere hiccup.
-pub const LATE_LOG: Duration = part(HICCUP, 3, 1);
-/// So has a probe that takes this much longer than its replica's distance.
-pub const LATE_PROBE: Duration = part(ZONE_ROUND_TRIP, 3, 1);
 /// The window of new reads, and that of the reads which an outage has kept, until those are answered. A payment waits
 /// behind both each time that it passes through the gateway. Each lets 80,000 a second through, at 20 ms a read.
 pub const RECOVERY_READ_WINDOW: usize = READ_WINDOW / 4;

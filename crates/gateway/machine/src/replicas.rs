@@ -253,19 +253,6 @@ impl Replicas {
         delays.min().unwrap_or_default()
     }
 
-    /// The same for the slowest that is in reach. This gateway's own lateness does not count.
-    pub fn most_delay(&self) -> Duration {
-        let reachable = self.all.iter().filter(|it| it.last != Probed::Unreachable);
-        let most = reachable.map(|it| it.distance.excess(it.delay)).max();
-        most.unwrap_or_default().saturating_sub(2 * self.lateness)
-    }
-
-    /// A replica or mirror that is in reach lacks blocks.
-    pub fn any_is_behind(&self) -> bool {
-        let mut servers = self.all.iter().chain(self.mirrors.all.values());
-        servers.any(|it| it.last != Probed::Unreachable && !it.is_current())
-    }
-
     /// About what distance alone adds to storing a batch that goes to `replica`: the way there, and
     /// from there to a majority, which is taken to be as far as the farthest is from here.
     pub fn distance_to_log(&self, replica: usize) -> Duration {

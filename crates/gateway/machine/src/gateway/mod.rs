@@ -20,15 +20,12 @@ use crate::{
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{
-        BACKLOG, LATE_LOG, LATE_PROBE, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE,
-        TICK,
-    },
+    limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
     placed::Placed,
-    reads::{Pressure, too_many_reads},
+    reads::too_many_reads,
     replicas::Replicas,
 };
 
@@ -305,7 +302,6 @@ impl<C: Caller> Gateway<C> {
             self.out.backlog.prolong(now);
         }
         self.out.tick();
-        self.out.reads.feel(self.pressure(now));
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
         self.jobs.peers.stand(now, self.fitness.standing(now));
         (self.jobs.peers).tick(now, &self.keyring.network(), |account, time| {
@@ -362,15 +358,6 @@ impl<C: Caller> Gateway<C> {
             if purpose.is_wanted() {
                 self.deliver(purpose, ReplyBody::Refusal(refusal));
             }
-        }
-    }
-
-    fn pressure(&self, now: Instant) -> Pressure {
-        let blocks = (self.chain.as_ref()).map_or(Duration::ZERO, |it| it.overdue(now) + it.lag);
-        Pressure {
-            log_is_late: blocks.max(self.jobs.admission.unstored_for(now)) >= LATE_LOG
-                || self.replicas.any_is_behind(),
-            probes_are_late: self.replicas.most_delay() >= LATE_PROBE,
         }
     }
 

@@ -112,14 +112,6 @@ impl Admission {
         (self.window.as_ref()).map_or(Duration::ZERO, |it| it.backlog.min(LONGEST_SHED_PAUSE))
     }
 
-    /// How long the oldest unstored batch has waited, beyond the replicas' distances.
-    pub fn unstored_for(&self, now: Instant) -> Duration {
-        let oldest = self.unstored.front();
-        oldest.map_or(Duration::ZERO, |it| {
-            now.duration_since(it.0 + self.distance_to_log)
-        })
-    }
-
     /// With so many jobs on their way to a batch.
     pub fn has_room(&self, unsent: usize) -> bool {
         self.window.as_ref().is_none_or(|window| {

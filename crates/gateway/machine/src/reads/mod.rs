@@ -18,7 +18,7 @@ use smart_default::SmartDefault;
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
 use tally_turns::{LastTurn, Turns};
 
-pub(crate) use self::{pace::Audience, window::Pressure};
+pub(crate) use self::pace::Audience;
 use self::{
     pace::{Line, Pace},
     stalls::Stalls,
@@ -113,6 +113,7 @@ struct Queue {
     in_flight: usize,
     /// The part of that which is not with mirrors.
     with_replicas: usize,
+    window: Window,
     /// Which replica takes the reads, counted up, and until when.
     turn: usize,
     turn_ends: Option<Instant>,
@@ -126,10 +127,9 @@ pub(crate) struct Reads<P> {
     queues: [Queue; Line::ALL.len()],
     /// Oldest first, with some that have ended.
     by_age: VecDeque<Key>,
-    /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
+    /// Admitted, and refused by every replica that serves, or by one for want of room. They are tried again at the next tick.
     waiting: Vec<Key>,
     pace: Pace,
-    window: Window,
     stalls: Stalls,
     /// The reads are not searched for those past their client's share again before then.
     next_sweep: Option<Instant>,
@@ -243,7 +243,7 @@ impl<P> Reads<P> {
                 };
                 let cost = entry.cost.unwrap_or(0);
                 if replica < FIRST_MIRROR {
-                    if queue.with_replicas >= self.window.bytes() {
+                    if queue.with_replicas >= queue.window.bytes() {
                         queue.turns.put_back(id);
                         break;
                     }
@@ -256,7 +256,6 @@ impl<P> Reads<P> {
                 entry.with = Some((replica, id.sent_at));
                 self.stalls.watch(id);
                 queue.in_flight += cost;
-                self.window.is_used(queue.with_replicas);
                 return Some(Read {
                     id,
                     replica,
@@ -303,6 +302,15 @@ impl<P> Reads<P> {
             self.wait_for_store(id);
             return None;
         }
+        if matches!(reply, ReplyBody::Refusal(it) if it.cause() == Cause::Overloaded)
+            && server < FIRST_MIRROR
+            && key.1 != Line::Store
+        {
+            // Another replica, or the wallet's next try, would only bring the same load again.
+            (queue.window).refused(sent_at, self.stalls.ticks(), queue.with_replicas);
+            self.waiting.push(id);
+            return None;
+        }
         let is_overdue = now >= entry.since + LONGEST_READ_WAIT;
         if let ReplyBody::Refusal(refusal) = reply
             // No proof backs a refusal, so a mirror's is never passed on.
@@ -329,7 +337,6 @@ impl<P> Reads<P> {
         let cost = entry.cost.unwrap_or(0);
         queue.in_flight -= cost;
         if server < FIRST_MIRROR {
-            self.window.is_used(queue.with_replicas);
             queue.with_replicas -= cost;
         }
     }
@@ -368,11 +375,6 @@ impl<P> Reads<P> {
         self.admit(key);
     }
 
-    /// Call it once a tick.
-    pub fn feel(&mut self, pressure: Pressure) {
-        self.window.tick(pressure);
-    }
-
     /// Gives every replica another chance at the reads that all of them refused.
     pub fn tick(&mut self) {
         if self.entries.is_empty() && self.entries.capacity() > READ_WINDOW / SMALL_READ {
@@ -380,10 +382,10 @@ impl<P> Reads<P> {
             self.stalls.free_memory();
             *self = Self {
                 stalls: std::mem::take(&mut self.stalls),
-                window: std::mem::take(&mut self.window),
                 ..Self::default()
             };
         }
+        self.queues.iter_mut().for_each(|it| it.window.tick());
         for id in std::mem::take(&mut self.waiting) {
             if let Some(entry) = self.entries.get_mut(id) {
                 entry.tried = 0;

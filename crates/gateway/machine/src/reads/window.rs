@@ -1,27 +1,17 @@
-//! How much of each line may be with the replicas, so that reads get only what the log leaves.
-//!
-//! Slow payments alone may be the pool's or a disk's doing, and late probes alone may be a long way. Both
-//! together show that the replicas' links or cores are full. See `journal/read-window.md`.
+//! How much of one line may be with the replicas. They pace their own answers, and refuse a read that has
+//! waited half a second for its turn. So the gateway guesses at no load, and only keeps its backlog to
+//! itself, where it is served by turns and costs nothing. See `journal/watches.md`.
 
 use smart_default::SmartDefault;
 
 use crate::limits::{LEAST_READ_WINDOW, READ_WINDOW};
 
-/// What a tick has shown.
-#[derive(Clone, Copy)]
-pub(crate) struct Pressure {
-    /// Batches are slow to be stored, or blocks to come, here or at a replica or mirror.
-    pub log_is_late: bool,
-    /// Some replica that answers does so late.
-    pub probes_are_late: bool,
-}
-
 #[derive(SmartDefault)]
 pub(super) struct Window {
     #[default(READ_WINDOW)]
     bytes: usize,
-    /// The most that one line has had with the replicas in this tick.
-    most_used: usize,
+    /// The tick of the last cut. Reads that left by then say nothing of the present window.
+    cut_at: Option<u32>,
 }
 
 impl Window {
@@ -29,20 +19,16 @@ impl Window {
         self.bytes
     }
 
-    pub fn is_used(&mut self, bytes: usize) {
-        self.most_used = self.most_used.max(bytes);
+    /// A replica had no room for a read that left in tick `sent_at`. It and its peers have `used` bytes.
+    pub fn refused(&mut self, sent_at: u32, tick: u32, used: usize) {
+        if self.cut_at < Some(sent_at) {
+            self.bytes = (self.bytes.min(used) / 2).max(LEAST_READ_WINDOW);
+            self.cut_at = Some(tick);
+        }
     }
 
-    /// It halves in a tick. It doubles in 0.6 s while the replicas are idle, and in 2 s while they cope.
-    pub fn tick(&mut self, pressure: Pressure) {
-        let used = std::mem::take(&mut self.most_used);
-        let bytes = match (pressure.probes_are_late, pressure.log_is_late) {
-            // Reads that hardly take part have no room to give.
-            (true, true) if used <= LEAST_READ_WINDOW => self.bytes,
-            (true, true) => self.bytes.min(used) / 2,
-            (true, false) => self.bytes + self.bytes / 32,
-            (false, _) => self.bytes + self.bytes / 8,
-        };
-        self.bytes = bytes.clamp(LEAST_READ_WINDOW, READ_WINDOW);
+    /// It doubles in about 2 s.
+    pub fn tick(&mut self) {
+        self.bytes = (self.bytes + self.bytes / 32).min(READ_WINDOW);
     }
 }

@@ -89,10 +89,15 @@ fn reads_that_flee_from_the_mirrors_leave_the_log_its_room() {
     load.offer(&mut world, [200, 6000], 4000);
     assert!(load.longest_wait_ms < 2500, "{}", load.longest_wait_ms);
     load.longest_wait_ms = 0;
-    let reads = world.reads();
+    let (reads, refused) = (world.reads(), world.reads_refused);
     load.offer(&mut world, [200, 6000], 10_000);
     assert!(load.longest_wait_ms < 700, "{}", load.longest_wait_ms);
-    assert!(world.reads() - reads > 16_000, "{}", world.reads() - reads);
+    let refused = world.reads_refused - refused;
+    let answered = world.reads() - reads - refused;
+    assert!(
+        answered > 16_000 && refused < answered / 5,
+        "{answered}, {refused}"
+    );
 
     world.replicas[FIRST_MIRROR].is_cut = false;
     load.offer(&mut world, [200, 6000], 4000);

@@ -172,6 +172,8 @@ pub struct World {
     pub verified: usize,
     pub batches: usize,
     pub most_reads_in_flight: usize,
+    /// By a replica, for want of room.
+    pub reads_refused: usize,
     reads_in_flight: usize,
     follower: Option<Follower>,
     offers: Option<Offers>,
@@ -228,6 +230,7 @@ impl World {
             verified: 0,
             batches: 0,
             most_reads_in_flight: 0,
+            reads_refused: 0,
             reads_in_flight: 0,
             follower: None,
             offers: None,

@@ -6,7 +6,7 @@ use tally_api::{Call, Cause, Refusal, ReplyBody, Response, pb};
 use tally_gateway_machine::{FIRST_MIRROR, Probed, Read, StreamId, limits::TICK};
 use tally_protocol::{Batch, Namespace};
 
-use super::{MS, World};
+use super::{MS, World, link::LONGEST_TURN};
 
 /// A link gives up on a silent replica after this long.
 const SILENCE: Duration = Duration::from_millis(400);
@@ -89,7 +89,27 @@ impl World {
         });
     }
 
-    pub(super) fn read(
+    pub(super) fn read(&mut self, read: Read) {
+        self.replicas[read.replica].reads += 1;
+        self.reads_in_flight += 1;
+        self.most_reads_in_flight = self.most_reads_in_flight.max(self.reads_in_flight);
+        let turn = match read.replica {
+            ..FIRST_MIRROR => self.link.pace(self.now, ANSWER_BYTES),
+            _ => Some(Duration::ZERO),
+        };
+        match turn {
+            Some(Duration::ZERO) => self.answer_read(read),
+            Some(wait) => self.after(wait, |it| it.answer_read(read)),
+            None => self.after(LONGEST_TURN, move |it| {
+                it.reads_in_flight -= 1;
+                it.reads_refused += 1;
+                let refusal = Refusal::new(Cause::Overloaded, "no room");
+                (it.gateway).handle_read(it.now, read.id, ReplyBody::Refusal(refusal));
+            }),
+        }
+    }
+
+    fn answer_read(
         &mut self,
         Read {
             id,
@@ -98,9 +118,6 @@ impl World {
             request,
         }: Read,
     ) {
-        self.replicas[replica].reads += 1;
-        self.reads_in_flight += 1;
-        self.most_reads_in_flight = self.most_reads_in_flight.max(self.reads_in_flight);
         let silent_before = self.replicas[replica].silent_before;
         let needs_store =
             matches!(request.call, Call::Transactions { block, .. } if block < silent_before);
