@@ -1,13 +1,16 @@
 //! Cold and listening phones, whose calls go through a client of their own.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use prost::Message;
 use rustix::process::{Resource, getrlimit};
-use tally_api::{Call, Request, pb};
-use tally_client::Traffic;
+use tally_api::{Call, ReplyBody, Request, datagram::unix_time, pb};
+use tally_client::{Gateways, Patience, Traffic};
 use tally_wallet_machine::Wallet;
 
 use super::{
@@ -18,8 +21,8 @@ use super::{
 };
 use crate::{
     draws::{Presence, Traits},
-    phones::{APP_CLOSES_AFTER_MS, Connection, News, PhoneCommand, Phones},
-    record::GeneratorPart,
+    phones::{APP_CLOSES_AFTER_MS, Connection, Crowd, News, PhoneCommand, Phones, Visit},
+    record::{GeneratorPart, LATE_TAP_MS},
     workload::{Ms, WalletId},
 };
 
@@ -36,27 +39,39 @@ const ROUND_TRIPS_TO_ARRIVE: Ms = 5;
 /// Allows for the threads and pipes on the way, however short the round trip.
 const LEAST_TIME_TO_ARRIVE_MS: Ms = 50;
 
+/// No process stalls for longer and goes on.
+const LONGEST_STALL_MS: Ms = 60_000;
+
 pub(super) struct OwnConnections {
     pub phones: Phones,
+    /// In the bulk, only listeners are left to other processes.
+    crowd: Option<Crowd>,
     askers: HashMap<Ticket, Asker>,
+    /// When real wallets' taps were due, with their number, while another process may yet make them late.
+    handed_on: VecDeque<(Ms, u32)>,
 }
 
 impl OwnConnections {
-    pub fn start(world: &World, shard: u32) -> Result<Self> {
-        let workload = &world.workload;
+    pub async fn start(world: &World, shard: u32, gateways: &Gateways) -> Result<Self> {
+        let (workload, holds_phones) = (&world.workload, world.placement.holds_phones(shard));
+        let mut crowd = None;
+        if world.placement.is_in_bulk(shard) && holds_phones && workload.cold_share.0 > 0.0 {
+            let (Visit(learned), blocks_udp) =
+                (Visit::make(gateways).await?, world.options.block_udp);
+            crowd = Some(Crowd::start(gateways, learned, Patience::PHONE, blocks_udp).await?);
+        }
         // Each tap may open its payer's app and its payee's.
         let apps = 2.0 * workload.rate.peak() * f64::from(APP_CLOSES_AFTER_MS / 1000)
             + workload.burst_taps();
         // A read holds its socket only briefly, but takes as much of a process's one thread as a tap.
         let apps =
             apps * (1.0 + f64::from(world.options.cold_reads) * workload.reads_per_payment.0 / 2.0);
-        let sockets =
-            apps * workload.cold_share.0 + SOCKETS_A_LISTENER * f64::from(workload.listening.0);
-        let shards = f64::from(world.placement.phone_shards * world.part.of);
-        let sockets = sockets / shards;
+        let cold = f64::from(crowd.is_none()) * apps * workload.cold_share.0;
+        let sockets = cold + SOCKETS_A_LISTENER * f64::from(workload.listening.0);
+        let sockets = sockets * world.placement.share_of_phones(shard);
         let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let room = (allowed / 2).min(MAX_SOCKETS_A_PROCESS) as f64;
-        let processes = match world.placement.holds_phones(shard) {
+        let processes = match holds_phones {
             true => (sockets / room).ceil() as usize,
             false => 0,
         };
@@ -70,8 +85,24 @@ impl OwnConnections {
                 processes,
                 hear,
             )?,
+            crowd,
             askers: HashMap::default(),
+            handed_on: VecDeque::new(),
         })
+    }
+
+    /// If that phone is in it.
+    fn crowd_of(&mut self, world: &World, phone: WalletId) -> Option<&mut Crowd> {
+        (self.crowd.as_mut()).filter(|_| !world.workload.listeners().contains(&phone))
+    }
+
+    pub fn take_shortages(&self) -> u32 {
+        self.crowd.as_ref().map_or(0, Crowd::take_shortages)
+    }
+
+    pub fn hand_on_taps(&mut self, due: Ms, count: u32) {
+        (self.handed_on).pop_front_if(|it| it.0 + LONGEST_STALL_MS < due);
+        self.handed_on.extend((count > 0).then_some((due, count)));
     }
 }
 
@@ -167,14 +198,17 @@ impl Shard<'_> {
         self.evidence.second(self.now).count_asked(&request.call);
         let own = &mut self.own;
         own.askers.insert(asker.ticket, asker);
+        if let Some(crowd) = own.crowd_of(self.world, owner) {
+            return crowd.call(on, asker.ticket, request.into());
+        }
         let call = pb::Call {
             id: asker.ticket,
             body: Some(request.into()),
         };
-        let call = call.encode_to_vec().into();
+        let (call, unix_ms) = (call.encode_to_vec().into(), unix_time().as_millis() as u64);
         own.phones.send(
             self.world.placement.of(owner).1,
-            PhoneCommand::Call { on, call },
+            PhoneCommand::Call { on, call, unix_ms },
         );
     }
 
@@ -184,7 +218,10 @@ impl Shard<'_> {
             self.world.placement.of(device.owner).1,
         );
         self.own.askers.remove(&id);
-        self.own.phones.send(slot, PhoneCommand::Cancel { on, id });
+        match self.own.crowd_of(self.world, device.owner) {
+            Some(crowd) => crowd.cancel(on, id),
+            None => self.own.phones.send(slot, PhoneCommand::Cancel { on, id }),
+        }
     }
 
     /// Its owner opens an app that was listening in the background.
@@ -199,21 +236,46 @@ impl Shard<'_> {
         match news.expect("a process that holds phones' connections has ended") {
             News::Late(_) | News::Sent { .. } if self.now == 0 => {}
             News::Sent { calls, handshakes } => self.count_sent(Traffic { calls, handshakes }),
-            News::Late(ms) => self
-                .evidence
-                .second(self.now)
-                .note_lateness(GeneratorPart::Connections, ms),
+            News::Shortages(times) => self.evidence.socket_shortages += times,
+            News::Late(ms) => self.hear_of_stall(ms),
             News::Reply(reply) => {
                 let reply = pb::Reply::decode(reply).expect("this program wrote it");
-                if let Some((asker, body)) = self.own.askers.remove(&reply.id).zip(reply.body) {
-                    if let CallPurpose::Read(phone) = asker.purpose {
-                        let traits = Traits::of(&self.world.workload, phone);
-                        self.close(phone, readers_connection(phone, asker.ticket, traits));
-                    }
-                    self.deliver(asker, body);
-                }
+                (reply.body.into_iter()).for_each(|body| self.hear_reply(reply.id, body));
             }
         }
+    }
+
+    pub fn serve_crowd(&mut self) {
+        let Some(crowd) = &mut self.own.crowd else {
+            return;
+        };
+        let (replies, calls) = (crowd.turn(), crowd.take_calls_sent());
+        for (ticket, body) in replies {
+            self.read_clock();
+            self.hear_reply(ticket, body);
+        }
+        self.evidence.second(self.now).calls_sent += calls;
+    }
+
+    /// It may have held up any tap that the shard handed on meanwhile.
+    fn hear_of_stall(&mut self, ms: Ms) {
+        let now = self.now;
+        (self.evidence.second(now)).note_lateness(GeneratorPart::Connections, ms);
+        let is_old = |tap: &mut (Ms, u32)| ms > LATE_TAP_MS && tap.0 + LATE_TAP_MS < now;
+        while let Some((due, count)) = self.own.handed_on.pop_front_if(is_old) {
+            self.evidence.second(due).real_taps.late += count * u32::from(due + ms >= now);
+        }
+    }
+
+    fn hear_reply(&mut self, ticket: Ticket, body: ReplyBody) {
+        let Some(asker) = self.own.askers.remove(&ticket) else {
+            return;
+        };
+        if let CallPurpose::Read(phone) = asker.purpose {
+            let traits = Traits::of(&self.world.workload, phone);
+            self.close(phone, readers_connection(phone, ticket, traits));
+        }
+        self.deliver(asker, body);
     }
 
     /// The device's connection breaks. It has a new one when it next calls.
@@ -228,7 +290,10 @@ impl Shard<'_> {
 
     pub fn close(&mut self, owner: WalletId, connection: Connection) {
         let slot = self.world.placement.of(owner).1;
-        self.own.phones.send(slot, PhoneCommand::Close(connection));
+        match self.own.crowd_of(self.world, owner) {
+            Some(crowd) => crowd.close(connection),
+            None => self.own.phones.send(slot, PhoneCommand::Close(connection)),
+        }
     }
 
     /// Closes a cold phone's app if it is out of use. It then knows only what it has stored.

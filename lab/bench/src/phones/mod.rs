@@ -1,8 +1,10 @@
 //! Phones with connections of their own.
 //!
-//! Their wallets live in the generator like any other, and their clients in child processes, since
-//! one process may not be allowed as many sockets as a workload needs. This is the parent's side.
+//! Their wallets live in the generator like any other. So do the links of the bulk's cold phones, in a
+//! [`crowd`]. Other phones' clients are in child processes, since one process may not be allowed as
+//! many sockets as a workload needs. This is the parent's side.
 
+mod crowd;
 mod delay;
 mod network;
 mod news;
@@ -24,7 +26,9 @@ use tokio::{
 };
 use tokio_util::codec::LengthDelimitedCodec;
 
+pub(crate) use crowd::Crowd;
 pub use process::run;
+pub(crate) use visit::Visit;
 
 use crate::workload::Ms;
 
@@ -45,8 +49,12 @@ pub(crate) struct Connection {
 pub(crate) enum PhoneCommand {
     /// The first order. `network` is `client.json`.
     Join { network: String, block_udp: bool },
-    /// Makes the client if there is none. `call` is a protobuf `Call`.
-    Call { on: Connection, call: Bytes },
+    /// Makes the client if there is none. `call` is a protobuf `Call`, and `unix_ms` when it was made.
+    Call {
+        on: Connection,
+        call: Bytes,
+        unix_ms: u64,
+    },
     /// Withdraws the call with this id.
     Cancel { on: Connection, id: u64 },
     /// The app has come to the front.
@@ -59,10 +67,12 @@ pub(crate) enum PhoneCommand {
 pub(crate) enum News {
     /// A protobuf `Reply`.
     Reply(Bytes),
-    /// A timer of the process was this late.
+    /// A timer or an order of the process was this late.
     Late(Ms),
     /// What its clients have sent since it last said.
     Sent { calls: u32, handshakes: u32 },
+    /// So many more times, the machine had no socket for a phone.
+    Shortages(u32),
 }
 
 /// Dropping it ends the processes.

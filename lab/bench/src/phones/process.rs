@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use foldhash::HashMap;
 use futures::StreamExt;
 use prost::Message;
-use tally_api::pb;
+use tally_api::{datagram::unix_time, pb};
 use tally_client::{Client, Gateways, Learned, Sent, Traffic};
 use tally_node::ClientFile;
 use tokio::{
@@ -16,8 +16,7 @@ use tokio::{
 
 use super::{
     Connection, News, PhoneCommand,
-    delay::DelayLine,
-    network::{PhoneNetwork, UdpPorts},
+    network::{Network, PhoneNetwork},
     news::Teller,
     read_from,
     visit::Visit,
@@ -28,6 +27,8 @@ const LATENESS_PROBE: Duration = Duration::from_millis(10);
 
 /// Returns when the standard input ends.
 pub async fn run(pace_ms: Ms) -> Result<()> {
+    // Or among thousands of phones' timers it would take only a few orders in each round, and never catch up.
+    let obey = async || tokio::task::coop::unconstrained(obey()).await;
     crate::setup::on_paced_thread("phones".to_owned(), pace_ms, obey)?.await?
 }
 
@@ -41,12 +42,12 @@ async fn obey() -> Result<()> {
     let file: ClientFile = serde_json::from_str(&network)?;
     let news = Arc::new(Teller::new(news, file.keyring.clone()));
     let gateways = Gateways::of(&file)?;
-    tokio::spawn(report(news.clone(), gateways.clone()));
+    let network = Arc::new(Network::new(block_udp));
+    tokio::spawn(report(news.clone(), gateways.clone(), network.clone()));
     let visit = Visit::make(&gateways).await?;
     // What each device's client has left in its storage.
     let mut stored = HashMap::<u64, Learned>::default();
     let mut open = HashMap::<Connection, (Client, Vec<(u64, Sent)>)>::default();
-    let ports = Arc::new(UdpPorts::new(DelayLine::start()));
     while let Some(order) = orders.next().await {
         match order {
             PhoneCommand::Join { .. } => bail!("the network was named twice"),
@@ -64,15 +65,18 @@ async fn obey() -> Result<()> {
                         .for_each(|(_, call)| call.cancel());
                 }
             }
-            PhoneCommand::Call { on, call } => {
+            PhoneCommand::Call { on, call, unix_ms } => {
+                let waited = unix_time().saturating_sub(Duration::from_millis(unix_ms));
+                if waited > LATENESS_PROBE {
+                    news.tell(News::Late(waited.as_millis() as Ms));
+                }
                 let (client, calls) = match open.entry(on) {
                     Entry::Occupied(it) => it.into_mut(),
                     Entry::Vacant(place) => {
                         let sockets = Arc::new(PhoneNetwork {
-                            ports: ports.clone(),
+                            network: network.clone(),
                             device: on.device,
                             one_way: Duration::from_millis(on.rtt_ms.into()) / 2,
-                            blocks_udp: block_udp,
                         });
                         let learned = stored.get(&on.device).cloned();
                         let learned = learned.unwrap_or_else(|| visit.by(&on));
@@ -98,12 +102,15 @@ async fn obey() -> Result<()> {
     Ok(())
 }
 
-async fn report(news: Arc<Teller>, gateways: Gateways) {
+async fn report(news: Arc<Teller>, gateways: Gateways, network: Arc<Network>) {
     loop {
         let due = Instant::now() + LATENESS_PROBE;
         sleep_until(due).await;
         if due.elapsed() > LATENESS_PROBE {
             news.tell(News::Late(due.elapsed().as_millis() as Ms));
+        }
+        if let times @ 1.. = network.take_shortages() {
+            news.tell(News::Shortages(times));
         }
         let Traffic { calls, handshakes } = gateways.take_traffic();
         if calls + handshakes > 0 {
