@@ -4,6 +4,7 @@ mod mirror;
 mod offers;
 mod peers;
 mod serving;
+mod watches;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
@@ -20,8 +21,8 @@ use tally_protocol::{
 use tally_replica::machine::{
     self, Attestations, AttestedBlock, ClosedBlock, EARLY_BLOCKS, Output, Permit,
 };
-use tally_replica::rules::{ClockNote, Uptime};
-use tally_replica::{Feed, Tip, recall_headers, summarize};
+use tally_replica::rules::{ClockNote, Pacer, Uptime};
+use tally_replica::{Feed, LedgerState, Tip, recall_headers, summarize};
 use tally_timing::HICCUP;
 
 pub use self::mirror::Mirror;
@@ -53,7 +54,11 @@ pub struct Replica {
     /// Counts its machine's starts.
     boot: u128,
     permit: Permit,
+    pacer: Pacer,
+    /// The reads that it holds back, for each purpose.
+    held: [VecDeque<serving::Held>; 3],
     feed: Feed,
+    watches: watches::Watches,
     subscribers: BTreeMap<LinkId, serving::Subscriber>,
     /// Each mirror that takes whole blocks, and the next that it is owed.
     mirrored: BTreeMap<LinkId, (usize, u64)>,
@@ -103,7 +108,10 @@ impl Replica {
             clock_note: None,
             boot: 1,
             permit: Permit::default(),
+            pacer: Pacer::new(now),
+            held: Default::default(),
             feed: Feed::default(),
+            watches: Default::default(),
             subscribers: BTreeMap::new(),
             mirrored: BTreeMap::new(),
             streams: BTreeMap::new(),
@@ -196,7 +204,9 @@ impl World {
     pub fn poll_replica(&mut self, index: usize) -> Result<()> {
         let (now, date_ms) = (self.net.now, self.date_ms(index));
         let disk_delay = self.log.members[index].disk_delay(now);
-        (self.replicas[index].machine).handle_timeout(now, disk_delay);
+        let Replica { machine, pacer, .. } = &mut self.replicas[index];
+        machine.handle_timeout(now, disk_delay);
+        machine.pace(now, pacer);
         loop {
             while let Some(output) = self.replicas[index].machine.poll_output(now, date_ms) {
                 self.carry_out_for_replica(index, output)?;
@@ -207,6 +217,8 @@ impl World {
         }
         self.send_attestations(index);
         self.feed_subscribers(index);
+        self.send_slices(index);
+        self.answer_held(index)?;
         self.send_blocks(index);
         let due = self.replicas[index].machine.poll_timeout();
         self.net.wake(Node::Replica(index), due);
@@ -271,10 +283,18 @@ impl World {
                 let takes = millis(&mut self.net.rng, 0..3);
                 self.net.after(node, takes, move |it| it.apply(index));
             }
-            Output::Attested(attested) => self.publish(index, *attested)?,
+            Output::Attested(attested, for_feeds) => {
+                let view = &attested.block.view;
+                it.feed.send(&for_feeds, view);
+                (it.watches.machine).handle_block(for_feeds, LedgerState(view.clone()));
+                self.publish(index, *attested)?;
+            }
             Output::Probe(peer) => self.probe(index, peer),
             Output::Permit(permit) => it.permit = permit,
-            Output::EndFeeds => it.feed.end_streams(),
+            Output::EndFeeds => {
+                it.feed.end_streams();
+                it.watches.machine.end_streams();
+            }
             Output::Slow(is_slow) => self.log.members[index].campaigns_last = is_slow,
             Output::PassLead(successor) => {
                 self.net.note(node, "slow leaders that handed over");
@@ -321,7 +341,6 @@ impl World {
 
     fn publish(&mut self, index: usize, attested: AttestedBlock) -> Result<()> {
         let (it, block) = (&mut self.replicas[index], &attested.block);
-        it.feed.send(&attested);
         let entries = (block.closed.entries.iter().zip(&block.applied.verdicts))
             .map(|(entry, all)| JudgedEntry::new(entry.clone(), all.iter().map(Result::is_ok)));
         let whole = Block {
