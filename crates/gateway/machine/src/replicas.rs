@@ -179,22 +179,18 @@ impl Replicas {
         self.judge(now);
     }
 
-    /// For the feed and the snapshot: the usable mirrors, or else the nearest replicas.
-    pub fn preferred(&self) -> &[usize] {
-        match self.mirrors.usable() {
-            [] => &self.nearest,
-            mirrors => mirrors,
-        }
-    }
-
-    pub fn is_usable(&self, server: usize) -> bool {
-        self.usable.contains(&server) || self.mirrors.usable().contains(&server)
+    pub fn is_usable(&self, replica: usize) -> bool {
+        self.usable.contains(&replica)
     }
 
     /// It may be behind, or have no leader, but no probe to it is overdue.
     pub fn answers(&self, now: Instant, replica: usize) -> bool {
         let it = &self.all[replica];
         self.is_reachable(replica) && it.delay_at(now) <= REPLICA_MARGIN.limit(it.delay)
+    }
+
+    pub fn latest_round_trip(&self, now: Instant, replica: usize) -> Duration {
+        self.all[replica].latest_round_trip(now)
     }
 
     /// A new stream waits a round trip for its first answer. That is worth it if it is short, or much
@@ -204,9 +200,8 @@ impl Replicas {
         new <= HICCUP || old > REPLICA_MARGIN.limit(new)
     }
 
-    pub fn serves(&self, server: usize) -> bool {
-        let known = self.all.get(server).or(self.mirrors.all.get(&server));
-        known.is_some_and(|it| it.height().is_some())
+    pub fn serves(&self, replica: usize) -> bool {
+        self.all[replica].height().is_some()
     }
 
     pub fn is_reachable(&self, replica: usize) -> bool {
@@ -256,19 +251,6 @@ impl Replicas {
     pub fn least_delay(&self) -> Duration {
         let delays = self.all.iter().map(|it| it.distance.excess(it.delay));
         delays.min().unwrap_or_default()
-    }
-
-    /// The same for the slowest that is in reach. This gateway's own lateness does not count.
-    pub fn most_delay(&self) -> Duration {
-        let reachable = self.all.iter().filter(|it| it.last != Probed::Unreachable);
-        let most = reachable.map(|it| it.distance.excess(it.delay)).max();
-        most.unwrap_or_default().saturating_sub(2 * self.lateness)
-    }
-
-    /// A replica or mirror that is in reach lacks blocks.
-    pub fn any_is_behind(&self) -> bool {
-        let mut servers = self.all.iter().chain(self.mirrors.all.values());
-        servers.any(|it| it.last != Probed::Unreachable && !it.is_current())
     }
 
     /// About what distance alone adds to storing a batch that goes to `replica`: the way there, and
@@ -377,8 +359,7 @@ impl Replicas {
             self.nearest.retain(|it| self.in_zone.contains(it));
         }
         self.usable.sort_by_key(|index| self.all[*index].delay);
-        let least = self.usable.first().map(|it| self.all[*it].delay_at(now));
-        self.mirrors.judge(now, least);
+        self.mirrors.judge(now);
         let distance = |index: &usize| self.all[*index].distance.round_trip();
         let closest = self.nearest.iter().map(distance).min().unwrap_or_default();
         (self.nearest).retain(|it| distance(it) <= closest + ZONE_ROUND_TRIP);

@@ -25,6 +25,7 @@ impl<C: Caller> Jobs<C> {
     pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, blocks: Blocks) {
         let now = out.now;
         self.blocks = blocks;
+        self.marked.extend(self.next_tick.drain(..));
         self.note_tick(now);
         self.peers.cannot_write = self.journal.is_stuck(now);
         self.log_queue.tick(now, self.to_send.bytes());
@@ -55,7 +56,8 @@ impl<C: Caller> Jobs<C> {
                 queue.retain(|id| self.table.get(*id).is_some());
             }
         }
-        self.fruitless_since = (self.table.owned > 0).then(|| self.fruitless_since.unwrap_or(now));
+        let is_owed = self.table.owned > 0 || !self.rowless.is_empty();
+        self.fruitless_since = is_owed.then(|| self.fruitless_since.unwrap_or(now));
         while let Some(&Reverse((at, id))) = self.short_waits.peek()
             && at <= now + TICK
         {

@@ -7,7 +7,7 @@ use tally_protocol::{
     testing::{TestNetwork, key, version_1_transaction},
 };
 
-use crate::world::{GOOD_WITNESS, PROVER, World};
+use crate::world::{GOOD_WITNESS, PROVER, ROW_MS, World};
 
 #[test]
 fn a_calm_payment_takes_one_proof_one_block_and_no_replica_read() {
@@ -31,23 +31,30 @@ fn a_calm_payment_takes_one_proof_one_block_and_no_replica_read() {
 
 #[test]
 fn batches_are_few_and_no_proof_misses_its_block_for_that() {
-    let mut world = World::new();
-    let mut sent = Vec::new();
-    for account in 0..1000 {
-        let (intent, to_close) = (world.first(account), 125 - world.clock_ms() % 125);
-        sent.push((
-            world.submit(&intent),
-            intent,
-            world.ledger.height(),
-            to_close,
-        ));
-        world.run(1);
+    // A cold account's transaction first waits for its row.
+    for row_ms in [0, ROW_MS] {
+        let mut world = World::new();
+        if row_ms == 0 {
+            (0..1000).for_each(|account| _ = world.await_outcome(&world.first(account), 0));
+            world.run(1000);
+        }
+        let mut sent = Vec::new();
+        for account in 0..1000 {
+            let (intent, to_close) = (world.first(account), 125 - world.clock_ms() % 125);
+            sent.push((
+                world.submit(&intent),
+                intent,
+                world.ledger.height(),
+                to_close,
+            ));
+            world.run(1);
+        }
+        world.run(130);
+        for (phone, intent, height, to_close) in sent {
+            assert!(world.receipt(&phone, &intent) == height + 1 || to_close <= 3 + row_ms);
+        }
+        assert!(world.batches <= 8 * 12, "{} batches", world.batches);
     }
-    world.run(130);
-    for (phone, intent, height, to_close) in sent {
-        assert!(world.receipt(&phone, &intent) == height + 1 || to_close <= 3);
-    }
-    assert!(world.batches <= 8 * 12, "{} batches", world.batches);
 }
 
 #[test]
@@ -320,9 +327,8 @@ fn a_revoked_keys_proof_never_reaches_the_log() {
 }
 
 #[test]
-fn payments_go_through_before_the_copy_of_the_accounts_is_whole() {
+fn payments_go_through_from_the_first_block_and_cost_no_read() {
     let mut world = World::starting(TestNetwork::default());
-    world.snapshot_time = Duration::from_secs(5);
     let known = world.chain(1, 3);
     world.commit_elsewhere(&known[0]);
     world.ledger.close(1);
@@ -334,13 +340,12 @@ fn payments_go_through_before_the_copy_of_the_accounts_is_whole() {
         world.prove(&new),
         world.prove(&world.chain(3, 2)[1]),
     ];
-    world.run(4500);
-    assert!(!world.figures().accounts_loaded);
+    world.run(400);
     world.receipt(&phones[0], &known[1]);
     world.receipt(&phones[1], &new);
+    assert_eq!(world.reads(), 0);
+    world.run(4100);
     assert!(phones[2].is_pending());
-    // The snapshot is older than the feed's word, and must not undo it.
-    world.run(1000);
     let (phone, reads) = (world.prove(&known[2]), world.reads());
     world.run(400);
     world.receipt(&phone, &known[2]);
@@ -361,7 +366,7 @@ fn a_job_that_committed_during_a_gap_in_the_feed_gets_its_receipt() {
     world.replicas[source].is_cut = true;
     world.run(900);
     world.receipt(&phone, &intent);
-    assert!(world.figures().accounts_loaded);
+    assert_eq!(world.gateway.nonce_of(&intent.account()), Some(1));
 }
 
 #[test]
@@ -379,7 +384,7 @@ fn a_job_that_committed_during_a_gap_in_the_feed_is_not_called_accepted_after_it
     world.change_leader(1);
     let source = world.figures().feed_from.unwrap();
     world.replicas[source].is_cut = true;
-    world.snapshot_time = Duration::from_secs(5);
+    world.rows_are_frozen = true;
     (world.replicas.iter_mut()).for_each(|it| it.delay = Duration::from_millis(50));
     while world.figures().height == Some(before) {
         world.run(1);
@@ -389,7 +394,9 @@ fn a_job_that_committed_during_a_gap_in_the_feed_is_not_called_accepted_after_it
         phones.push(world.prove(&intent));
         world.run(20);
     }
-    world.run(900);
+    world.run(500);
+    world.rows_are_frozen = false;
+    world.run(400);
     for phone in &phones {
         assert!(world.receipt(phone, &intent) > before);
     }
@@ -455,6 +462,7 @@ fn a_stopping_gateway_takes_nothing_new_and_finishes_what_it_has() {
     let mut world = World::new();
     let intent = world.first(1);
     let under_way = world.prove(&intent);
+    world.run(ROW_MS);
     world.gateway.drain(world.now);
     let late = world.prove(&world.first(2));
     world.run(400);
