@@ -42,7 +42,7 @@ And a lost receipt now costs a round trip. **A phone on a mobile network will of
 
 ## The rivals
 
-[One patch](frugal-phones-rivals.patch) holds them all, each behind a variable. It applies to the commit "Describe a frugal phone". There a steady phone's margin was 30 ms for all, and the built design had a p99 of 715 with 2% loss and 786 with a region gone.
+[One patch](frugal-phones-rivals.patch) holds them all, each behind a variable. It applies to 4efda95c. There a steady phone's margin was 30 ms for all, and the built design had a p99 of 715 with 2% loss and 786 with a region gone.
 
 | In place of the built design | Calm datagrams | What it changes | Verdict |
 |---|---|---|---|

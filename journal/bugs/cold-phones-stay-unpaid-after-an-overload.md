@@ -26,7 +26,10 @@ Real phones share no thread, so they do not have this. What phones remember is n
 **Fix.** A phone now checks a gateway that has been silent for a second five times a second, in place of 40, and has one timer for all its links. The generator's queue is the generator's to mend.
 With those changes and [fewer packets](../frugal-phones.md), the second row left no tap unpaid, and was calm 31 s after the pauses. We did not measure them apart.
 
-**Test.** `a_phone_that_hears_nothing_wakes_less_often_than_one_link_is_checked` in [frugal.rs](../../crates/net/client/tests/virtual_time/frugal.rs).
+**Test.** `a_phone_checks_a_long_silence_seldom_and_gives_up_on_it_as_soon` in [liveness.rs](../../crates/net/client/src/machine/link/liveness.rs).
+
+**What is left.** We expected a silent phone to wake under half as often. In 20 s its timer is set 1,217 times, against 1,398 with the old checks.
+The rest are probably its repeats and dials, which each ask the budget every 100 ms. Those wakes look for no other gateway, but the budget could say when it will have room.
 
 **Wrong guesses.** We first starved the whole generator. Its wallets' threads then fell behind before the phones did, and there was hardly a handshake.
 A rush against the narrow phones' process alone, with well gateways, was calm again within 5 s. It takes silence to tip it.

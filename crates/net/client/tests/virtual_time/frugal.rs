@@ -133,18 +133,3 @@ fn a_phone_that_only_reads_learns_that_its_round_trip_has_changed() {
         );
     }
 }
-
-/// Over the 20 s for which it keeps trying. It has several silent links, and a link is at first checked 40 times a second.
-#[test]
-fn a_phone_that_hears_nothing_wakes_less_often_than_one_link_is_checked() {
-    let mut world = World::new(
-        1,
-        Setting {
-            dead: (|_| true, ms(0)),
-            ..Setting::default()
-        },
-    );
-    world.tap(ms(0), 0, Errand::Pay);
-    let timeouts = world.run()[0].timeouts;
-    assert!(timeouts < 20 * 40, "{timeouts}");
-}

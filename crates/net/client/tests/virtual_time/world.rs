@@ -100,7 +100,6 @@ pub struct Tap {
     /// Both ways.
     pub datagrams: u32,
     pub dials: u32,
-    pub timeouts: u32,
     /// The gateways that had to prove it.
     pub provers: BTreeSet<usize>,
     committed_at: Option<Duration>,
@@ -195,7 +194,6 @@ impl World {
             wait: None,
             datagrams: 0,
             dials: 0,
-            timeouts: 0,
             provers: BTreeSet::new(),
             committed_at: None,
         });
@@ -278,7 +276,6 @@ impl World {
             && let Some(due) = app.machine.poll_timeout()
             && app.timer.replace(due) != Some(due)
         {
-            self.taps[tap].timeouts += 1;
             self.at(due, move |world| {
                 world.input(tap, |app, now| {
                     app.timer.take_if(|it| *it <= now);

@@ -451,6 +451,19 @@ mod tests {
     }
 
     #[test]
+    fn a_phone_checks_a_long_silence_seldom_and_gives_up_on_it_as_soon() {
+        let (mut liveness, mut now, mut checks) = (Liveness::new(Patience::PHONE), START, 0);
+        loop {
+            (now, checks) = (now + liveness.period(ROUND_TRIP), checks + 1);
+            if liveness.check(now, Some(Urgency::Payer), ROUND_TRIP) == Verdict::Dead {
+                break;
+            }
+        }
+        // 40 in the first second, and five in each of the others.
+        assert_eq!((checks, now.as_millis()), (81, 9200));
+    }
+
+    #[test]
     fn a_phone_that_oversleeps_does_not_blame_the_server() {
         let mut liveness = phone(true);
         liveness.want_ping(START);
