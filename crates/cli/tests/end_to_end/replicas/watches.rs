@@ -4,7 +4,10 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use tally_api::{
     AccountRow,
-    pb::{Cut, Interest, Opening, Slice, watches_client::WatchesClient},
+    pb::{
+        AccountsRequest, Cut, FollowRequest, Interest, Opening, Slice,
+        watches_client::WatchesClient,
+    },
 };
 use tally_node::Peer;
 use tally_protocol::{
@@ -184,4 +187,19 @@ async fn only_a_gateway_of_the_least_release_or_later_may_watch() {
     for (caller, first, code) in cases {
         assert_eq!(refusal(caller, first).await, Some(code));
     }
+}
+
+#[tokio::test]
+async fn a_network_that_has_shut_release_6_out_serves_headers_and_no_whole_feed() {
+    let replicas = Replicas::start().await;
+    let mut service = replicas.service(replicas.roles().await[0]);
+    let mut request = FollowRequest::default();
+    let whole = service.follow(request.clone()).await.unwrap_err();
+    let accounts = service.accounts(AccountsRequest::default()).await;
+    let codes = [whole.code(), accounts.unwrap_err().code()];
+    assert_eq!(codes, [Code::FailedPrecondition; 2]);
+    request.headers_only = true;
+    let mut headers = service.follow(request).await.unwrap().into_inner();
+    assert!(!headers.message().await.unwrap().unwrap().header.is_empty());
+    replicas.finish().await;
 }

@@ -115,13 +115,12 @@ pub(crate) enum Order {
     Sent(Instant),
 }
 
-/// What is known of a job's account, beyond the gateway's copy of the accounts.
+/// What is known of a job's account, beyond its row.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Account {
     Unknown,
-    /// A replica has been asked, and has not answered.
-    Asked,
-    Unopened,
+    /// It has no row, and the job is marked when that comes.
+    Awaited,
     /// The job extends its state, and no block has changed that since it was looked up.
     Extended,
 }
@@ -166,6 +165,15 @@ impl Footing {
         is_sure: true,
         is_in_time: true,
     };
+
+    /// While the account has no row. A job on that is proved, but neither sent nor promised.
+    pub fn blind(self) -> Self {
+        Self {
+            lineage: self.lineage.min(Lineage::Owners),
+            is_sure: false,
+            ..self
+        }
+    }
 
     /// Either of two copies of a parent will do, but a promise rests on one of them alone.
     pub fn or(self, other: Self) -> Self {
@@ -359,7 +367,7 @@ impl<C> Job<C> {
     }
 
     pub fn is_asking(&self) -> bool {
-        self.account == Account::Asked
+        self.account == Account::Awaited
             || matches!(
                 self.stage,
                 Stage::Waiting {

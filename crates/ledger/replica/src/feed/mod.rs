@@ -12,5 +12,4 @@ mod whole;
 pub use self::{
     contents::{LedgerState, summarize},
     headers::Feed,
-    whole::accounts_page,
 };

@@ -18,6 +18,7 @@ use tally_timing::{ELECTION, SLOWEST_ANSWER};
 use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming};
 
+use super::whole;
 use crate::{driver::Driver, restore::Restore};
 
 #[derive(Clone)]
@@ -98,8 +99,15 @@ impl Feeds {
             release: request.release,
         };
         let mut subscriber = self.admit(role, &opening).await?;
+        let (driver, headers_only) = (self.driver.clone(), request.headers_only);
+        let check_is_served = move || match headers_only {
+            true => Ok(()),
+            false => whole::check_is_served(&driver.tip.borrow().view),
+        };
+        check_is_served()?;
         let pass = move |summary: Result<_, Status>| {
             let charter = subscriber.pass_block()?;
+            check_is_served()?;
             Ok(BlockSummary {
                 charter,
                 ..summary?

@@ -43,6 +43,15 @@ pub(super) fn fill_in(
     Some(summary)
 }
 
+/// Nobody is served either once the register has shut release 0.6.0 out.
+pub(super) fn check_is_served(tip: &View) -> Result<(), Status> {
+    let ended = "the whole feed has ended with the upgrade from release 0.6.0: call Watch";
+    match tip.register().least_release() {
+        ..=6 => Ok(()),
+        _ => Err(Status::failed_precondition(ended)),
+    }
+}
+
 impl Feeds {
     pub fn accounts(
         &self,
@@ -52,7 +61,7 @@ impl Feeds {
         let too_long = || Status::invalid_argument("an account's id has 32 bytes");
         let start = from.0.get_mut(..request.from.len()).ok_or_else(too_long)?;
         start.copy_from_slice(&request.from);
-        self.driver.serving_tip()?;
+        check_is_served(&self.driver.serving_tip()?.view)?;
         let feeds = self.clone();
         // No old state is kept alive for a slow caller.
         let next = move |from: Option<AccountId>| {
@@ -60,6 +69,7 @@ impl Feeds {
             async move {
                 let Some(from) = from else { return Ok(None) };
                 let tip = feeds.driver.serving_tip()?;
+                check_is_served(&tip.view)?;
                 let page = spawn_blocking(move || Some(accounts_page(&tip.view, from))).await;
                 page.map_err(|error| Status::internal(error.to_string()))
             }
@@ -69,7 +79,7 @@ impl Feeds {
 }
 
 /// Also returns where the next page begins.
-pub fn accounts_page(view: &View, from: AccountId) -> (AccountsPage, Option<AccountId>) {
+fn accounts_page(view: &View, from: AccountId) -> (AccountsPage, Option<AccountId>) {
     let mut accounts = view.accounts_from(from);
     let rows: Vec<_> = (accounts.by_ref().take(ACCOUNTS_PER_PAGE))
         .map(|(id, leaf)| AccountRow::new(&id, leaf.nonce, &leaf.commitment))

@@ -1,6 +1,6 @@
 //! The real routers, dispatchers and provers' slots in virtual time, on links that can be slow.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +22,8 @@ const STEP: Duration = Duration::from_millis(1);
 const WITNESS_BYTES: usize = 1000;
 /// Gateways' links are numbered from here, and provers' below.
 const FIRST_GATEWAY_LINK: u64 = 1 << 32;
+/// The link from dispatcher N is this plus N, which is in the same zone as N.
+const FIRST_NEWS_LINK: u64 = 6 << 40;
 /// Claims are numbered from here, and payments below.
 const FIRST_CLAIM: u64 = 1 << 32;
 /// A void's number is its account's plus this.
@@ -58,6 +60,7 @@ enum ToDispatcher {
     IsPresent(bool),
     Gateway(wire::FromGateway),
     Prover(wire::FromProver),
+    News(u32, wire::Status),
 }
 
 enum Happening {
@@ -66,6 +69,8 @@ enum Happening {
     AtProver(Connection, wire::ToProver),
     Connected(usize, usize),
     DispatcherStarts(usize),
+    /// It has come out of the first dispatcher's link.
+    NewsLeft(usize, usize, wire::Status),
     Done(Connection, wire::Answer),
     /// A claim is sent, or sent again.
     Claim(u64, Bytes),
@@ -75,6 +80,7 @@ struct Host {
     machine: Dispatcher,
     fault: Fault,
     is_down: bool,
+    news: wire::Status,
     /// What came while it stood still.
     unread: VecDeque<(u64, ToDispatcher)>,
     /// In, then out: when the link is free, and when the last message arrives.
@@ -114,12 +120,18 @@ pub struct World {
     /// One new job in so many has ten minutes to live, and its gateway's next is built on it.
     pub parent_every: Option<u64>,
     /// By gateway, the job that its next is built on.
-    childless: [Option<u64>; GATEWAYS],
+    childless: BTreeMap<usize, u64>,
     parents: BTreeMap<u64, u64>,
     /// Each job's last quote.
     ready_by: BTreeMap<u64, Time>,
     /// Gateways from this one on are silent, and the others get their jobs.
     pub live_gateways: usize,
+    /// Jobs come only to every so manyth gateway.
+    pub gateway_stride: usize,
+    /// Between gateways and dispatchers, and among dispatchers. Messages that leave together count once.
+    pub writes: u64,
+    /// One way.
+    pub between_zones: Duration,
     /// Proofs that were started.
     pub proofs: u64,
     pub checks: u64,
@@ -140,6 +152,7 @@ pub struct World {
     routers: Vec<Router>,
     /// The gateway and dispatcher of each open main lane. Its bulk lane has the next number.
     links: BTreeMap<u64, (usize, usize)>,
+    main_lanes: BTreeMap<(usize, usize), u64>,
     last_link: u64,
     provers: Vec<Slots>,
     killed: Vec<u64>,
@@ -164,7 +177,13 @@ impl World {
 
     /// Each prover links to the dispatchers that it would choose.
     pub fn in_cells(zones: usize, dispatchers: u32, provers: u64) -> Self {
+        Self::fleet(zones, GATEWAYS, dispatchers, provers)
+    }
+
+    pub fn fleet(zones: usize, gateways: usize, dispatchers: u32, provers: u64) -> Self {
         let mut world = Self::unlinked(zones, dispatchers, provers);
+        world.routers.resize_with(gateways, Router::default);
+        world.live_gateways = gateways;
         for at in 0..dispatchers as usize {
             for number in 0..provers as usize {
                 let is_near = world.is_near(at, number);
@@ -181,6 +200,7 @@ impl World {
             machine: testing::dispatcher(index, Config::default()),
             fault: Fault::None,
             is_down: false,
+            news: wire::Status::default(),
             unread: VecDeque::new(),
             link: Default::default(),
         };
@@ -203,6 +223,9 @@ impl World {
             parents: BTreeMap::new(),
             ready_by: BTreeMap::new(),
             live_gateways: GATEWAYS,
+            gateway_stride: 1,
+            writes: 0,
+            between_zones: ZONE_ROUND_TRIP / 2,
             proofs: 0,
             checks: 0,
             slow_provers: 0,
@@ -216,6 +239,7 @@ impl World {
             network,
             routers: (0..GATEWAYS).map(|_| Router::default()).collect(),
             links: BTreeMap::new(),
+            main_lanes: BTreeMap::new(),
             last_link: FIRST_GATEWAY_LINK,
             provers: (0..provers).map(|seed| Slots::new(SLOTS, seed)).collect(),
             agenda: BTreeMap::new(),
@@ -225,7 +249,7 @@ impl World {
     }
 
     fn link_to(&mut self, at: usize) {
-        for gateway in 0..GATEWAYS {
+        for gateway in 0..self.routers.len() {
             self.plan(self.now + STEP, Happening::Connected(gateway, at));
         }
         for number in 0..self.provers.len() as u64 {
@@ -244,9 +268,14 @@ impl World {
         self.agenda.retain(|_, it| match it {
             Happening::AtDispatcher(other, ..) | Happening::AtGateway(other, ..) => *other != at,
             Happening::AtProver(link, _) => link.dispatcher != at as u32,
+            Happening::NewsLeft(from, ..) => *from != at,
             _ => true,
         });
+        for other in (0..self.dispatchers.len()).filter(|it| *it != at) {
+            self.send_to_dispatcher(other, FIRST_NEWS_LINK + at as u64, ToDispatcher::Closed);
+        }
         self.links.retain(|_, ends| ends.1 != at);
+        self.main_lanes.retain(|ends, _| ends.1 != at);
         (self.routers.iter_mut()).for_each(|it| it.handle_lost(self.now, at as u32));
         for number in 0..self.provers.len() as u64 {
             if !self.killed.contains(&number) {
@@ -260,16 +289,16 @@ impl World {
 
     /// The last gateway is killed, and no other has copies. After this long it takes up what it had promised.
     pub fn run_without_a_gateway(&mut self, time: Duration) {
-        let last = GATEWAYS - 1;
+        let last = self.routers.len() - 1;
         for at in 0..self.dispatchers.len() {
             if self.main_lane(last, at).is_some() {
                 self.close(last, at);
             }
         }
         (self.routers[last], self.live_gateways) = (Router::default(), last);
-        self.childless[last] = None;
+        self.childless.remove(&last);
         self.run(time);
-        self.live_gateways = GATEWAYS;
+        self.live_gateways = self.routers.len();
         (0..self.dispatchers.len()).for_each(|at| self.handle(Happening::Connected(last, at)));
         self.run(2 * link::TICK);
         for (id, Promise { gateway, deadline }) in self.promised.clone() {
@@ -469,12 +498,13 @@ impl World {
     }
 
     fn send_job(&mut self, id: u64, ticket: Bytes) {
-        let gateway = id as usize % self.live_gateways;
+        let gateway = id as usize * self.gateway_stride % self.live_gateways;
         let mut patience = self.patience;
-        if let Some(parent) = self.childless[gateway].take() {
+        if let Some(parent) = self.childless.remove(&gateway) {
             self.parents.insert(id, parent);
         } else if self.parent_every.is_some_and(|it| id.is_multiple_of(it)) {
-            (self.childless[gateway], patience) = (Some(id), Some(Duration::from_secs(600)));
+            self.childless.insert(gateway, id);
+            patience = Some(Duration::from_secs(600));
         }
         let mut fields = self.fields_of(id);
         if id >= FIRST_CLAIM {
@@ -511,6 +541,7 @@ impl World {
             time_left: self.patience.unwrap_or(Duration::from_secs(600)),
             waited: Duration::ZERO,
             own_proof: None,
+            is_void: None,
             ticket: Bytes::new(),
         }
     }
@@ -578,12 +609,18 @@ impl World {
                 host.is_down = false;
                 host.unread.clear();
                 self.link_to(at);
+                (0..self.dispatchers.len()).for_each(|other| self.tell_news(other, at));
+            }
+            Happening::NewsLeft(from, to, status) => {
+                let news = ToDispatcher::News(from as u32, status);
+                self.send_to_dispatcher(to, FIRST_NEWS_LINK + from as u64, news);
             }
             Happening::Connected(gateway, at)
                 if self.dispatchers[at].is_down || self.main_lane(gateway, at).is_some() => {}
             Happening::Connected(gateway, at) => {
                 self.last_link += 2;
                 self.links.insert(self.last_link, (gateway, at));
+                self.main_lanes.insert((gateway, at), self.last_link);
                 (0..2).for_each(|lane| {
                     self.send_to_dispatcher(at, self.last_link + lane, ToDispatcher::Joined)
                 });
@@ -619,15 +656,19 @@ impl World {
                 ToDispatcher::Gateway(message) => {
                     machine.handle_gateway_message(now, link, message)
                 }
+                ToDispatcher::News(from, status) => machine.handle_news(link, from, status),
                 ToDispatcher::Prover(message) => machine.handle_prover_message(now, link, message),
             }
         }
         if is_tick {
             machine.handle_tick(now);
         }
+        let news = is_tick.then(|| machine.poll_news(now)).flatten();
+        let mut written = BTreeSet::new();
         for output in machine.drain(now).collect::<Vec<_>>() {
             match output {
                 machine::Output::ToGateway(link, message) => {
+                    self.writes += u64::from(written.insert(link));
                     let arrival = self.cross(at, 1, link, message.encoded_len());
                     self.plan(arrival, Happening::AtGateway(at, link, message));
                 }
@@ -640,9 +681,23 @@ impl World {
                 other => panic!("{other:?}"),
             }
         }
+        if let Some(news) = news {
+            self.dispatchers[at].news = news;
+            (0..self.dispatchers.len()).for_each(|to| self.tell_news(at, to));
+        }
+    }
+
+    fn tell_news(&mut self, from: usize, to: usize) {
+        let Host { news, is_down, .. } = self.dispatchers[from];
+        if from != to && !is_down {
+            self.writes += 1;
+            let left = self.cross(from, 1, FIRST_NEWS_LINK + from as u64, news.encoded_len());
+            self.plan(left, Happening::NewsLeft(from, to, news));
+        }
     }
 
     fn drain_router(&mut self, gateway: usize) {
+        let mut written = BTreeSet::new();
         while let Some(output) = self.routers[gateway].poll_output() {
             match output {
                 link::Output::Send {
@@ -658,6 +713,7 @@ impl World {
                         let is_far = !self.is_near(gateway, dispatcher as usize);
                         self.crossings[0] += u64::from(is_job && is_far);
                         let link = link + u64::from(lane == Lane::Bulk);
+                        self.writes += u64::from(written.insert(link));
                         self.send_to_dispatcher(
                             dispatcher as usize,
                             link,
@@ -745,12 +801,11 @@ impl World {
     }
 
     fn main_lane(&self, gateway: usize, at: usize) -> Option<u64> {
-        let mut links = self.links.iter();
-        links.find_map(|(link, ends)| (*ends == (gateway, at)).then_some(*link))
+        self.main_lanes.get(&(gateway, at)).copied()
     }
 
     fn close(&mut self, gateway: usize, at: usize) {
-        let link = self.main_lane(gateway, at).expect("it is open");
+        let link = (self.main_lanes.remove(&(gateway, at))).expect("it is open");
         self.links.remove(&link);
         (0..2).for_each(|lane| self.send_to_dispatcher(at, link + lane, ToDispatcher::Closed));
     }
@@ -759,6 +814,7 @@ impl World {
         let bytes = match &input {
             ToDispatcher::Gateway(message) => message.encoded_len(),
             ToDispatcher::Prover(message) => message.encoded_len(),
+            ToDispatcher::News(_, status) => status.encoded_len(),
             ToDispatcher::Joined | ToDispatcher::Closed | ToDispatcher::IsPresent(_) => 0,
         };
         let arrival = self.cross(at, 0, link, bytes);
@@ -772,7 +828,7 @@ impl World {
             .get(&(link & !1))
             .map_or(link as usize, |it| it.0);
         let is_far = self.zones > 0 && !self.is_near(at, peer);
-        let between_zones = ZONE_ROUND_TRIP / 2 * u32::from(is_far)
+        let between_zones = self.between_zones * u32::from(is_far)
             + 100 * STEP * u32::from(link < self.distant_provers);
         let dispatcher = &mut self.dispatchers[at];
         let is_strained = dispatcher.fault == Fault::Strained

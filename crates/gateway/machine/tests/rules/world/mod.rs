@@ -1,5 +1,6 @@
 //! One gateway, and everything around it, on a virtual clock.
 
+mod feed;
 mod ledger;
 mod link;
 mod pool;
@@ -23,16 +24,19 @@ use tally_protocol::{
 };
 
 use self::{
+    feed::Follower,
     ledger::Ledger,
     link::Link,
     pool::Pool,
-    replicas::{Follower, Offers, Replica},
+    replicas::{Offers, Replica},
 };
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const BLOCK: Duration = Duration::from_millis(125);
 /// What a gateway sent before it started or was found gone is too old by then.
 pub const STRAYS_MS: u64 = 9000;
+/// A call has its account's row by then, from a replica with no delay.
+pub const ROW_MS: u64 = 5;
 pub const GOOD_WITNESS: &[u8] = b"the owner's";
 /// The seed of the key that makes every proof.
 pub const PROVER: u8 = 40;
@@ -129,6 +133,7 @@ pub struct World {
     pub link: Link,
     pub leader: usize,
     pub makes_blocks: bool,
+    /// No block is cut.
     pub feed_is_frozen: bool,
     /// How long each block occupies the way to the gateway.
     pub block_time: Duration,
@@ -149,7 +154,12 @@ pub struct World {
     pub others_delay_ms: Option<u32>,
     /// Each block has a transaction of another gateway's.
     pub others_are_busy: bool,
-    pub snapshot_time: Duration,
+    /// The same, at one replica alone.
+    pub stalled_cutter: Option<usize>,
+    /// Slices are held back from the first that has rows.
+    pub rows_are_frozen: bool,
+    /// The rows and notes that slices have brought.
+    pub items_fed: usize,
     pub client: Client,
     /// For other gateways.
     pub bulletins: Vec<(u32, pb::Bulletin)>,
@@ -205,7 +215,9 @@ impl World {
             reads_free: now,
             others_delay_ms: Some(1),
             others_are_busy: false,
-            snapshot_time: MS,
+            stalled_cutter: None,
+            rows_are_frozen: false,
+            items_fed: 0,
             client: Client::Connection(1),
             bulletins: Vec::new(),
             journal: BTreeMap::new(),
@@ -328,12 +340,12 @@ impl World {
             }
             Output::Read(read) => self.read(read),
             Output::Probe { replica } => self.probe(replica),
-            Output::Follow {
+            Output::Watch {
                 stream,
                 replica,
-                request,
-            } => self.follow(stream, replica, request),
-            Output::LoadAccounts { stream, .. } => self.load_accounts(stream),
+                opening,
+            } => self.follow(stream, replica, opening),
+            Output::Interest(interest) => self.interest(interest),
             Output::OpenOffers { stream, replica } => self.open_offers(stream, replica),
             Output::Offer(offered) => self.offer(offered),
             Output::Bulletin(peer, bulletin) => self.bulletins.push((peer, bulletin)),
