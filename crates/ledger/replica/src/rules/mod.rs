@@ -9,6 +9,7 @@ mod freshness;
 mod outage;
 mod pacer;
 mod quorum;
+mod rate;
 mod sequencer;
 mod slowness;
 mod stall;
