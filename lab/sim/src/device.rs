@@ -14,6 +14,7 @@ use tally_wallet_machine::{
     Action, CallId, Change, Event, Key, Order, Output, Proving, Saved, Seed, Wallet,
 };
 
+use crate::client::Client;
 use crate::network::{Kind, LinkId, Network, Node};
 use crate::replica::Heard;
 use crate::setting::{FUNDED, Setting, Time, millis, pick};
@@ -39,11 +40,16 @@ pub struct Question {
 impl Question {
     /// From a client that is no device, and listens for no answer.
     pub fn stray(now: Time, gateway: usize, call: Call) -> Self {
+        Self::heard(now, gateway, call.at_least(0))
+    }
+
+    /// A real client's, as its gateway knows it.
+    pub fn heard(now: Time, gateway: usize, request: Request) -> Self {
         Self {
             device: usize::MAX,
             gateway,
             call: None,
-            request: Rc::new(call.at_least(0)),
+            request: Rc::new(request),
             asked_at: now,
         }
     }
@@ -75,6 +81,8 @@ pub struct Device {
     pub has_clock_jumped: bool,
     /// The newest block in which it has found a note.
     pub last_found: u64,
+    /// Without it, each call has a link of its own to a gateway, as if on a session that is always open.
+    pub client: Option<Box<Client>>,
     prover: Prover,
     gateway: usize,
     calls: BTreeMap<CallId, LinkId>,
@@ -158,6 +166,7 @@ impl Device {
             is_listening: false,
             has_clock_jumped: false,
             last_found: 0,
+            client: None,
             gateway: account % setting.gateways,
             calls: BTreeMap::new(),
         }
@@ -207,7 +216,11 @@ impl World {
         it.wallet.set_listening(it.is_listening);
         it.calls.clear();
         (std::mem::take(&mut it.open).into_iter())
-            .try_for_each(|order| it.order(&self.setting, order))
+            .try_for_each(|order| it.order(&self.setting, order))?;
+        if it.client.is_some() {
+            self.start_client(index);
+        }
+        Ok(())
     }
 
     /// A new phone, with nothing but the recovery phrase.
@@ -283,7 +296,10 @@ impl World {
         if let Some(at) = wallet.wake_at() {
             self.net.wake(node, self.net.now + at.saturating_sub(clock));
         }
-        Ok(())
+        match self.poll_client(index)? {
+            true => self.poll_device(index),
+            false => Ok(()),
+        }
     }
 
     /// Its app shows the balance, without the wallet.
@@ -302,6 +318,10 @@ impl World {
             is_probe || !allows_older,
             "P3: a call allows an older answer"
         );
+        if let Some(call) = call.filter(|_| it.client.is_some()) {
+            self.send_by_client(index, call, request);
+            return Ok(());
+        }
         let question = Question {
             device: index,
             gateway: it.gateway,

@@ -10,6 +10,7 @@
 mod accepted;
 mod backlog;
 mod business;
+mod client;
 mod clock;
 mod crowd;
 mod device;

@@ -8,9 +8,11 @@ use tally_kernel::{AccountState, SealingSecret};
 use tally_proof::{Prover, Verifier};
 use tally_protocol::testing::TestNetwork;
 use tally_protocol::{
-    FundedAccount, Genesis, Grant, HeaderChecker, Keyring, Parameters, SigningKey,
+    FundedAccount, Genesis, Grant, HeaderChecker, Keyring, Parameters, SealingKey, SigningKey,
 };
 use tally_wallet_machine::{Keys, Seed};
+
+use crate::door::datagram_secret;
 
 /// Time since the run began.
 pub type Time = Duration;
@@ -36,6 +38,8 @@ pub struct Setting {
     pub dispatchers: usize,
     /// Each role's nodes go round the zones. With one, gateways know of none.
     pub zones: usize,
+    /// Each gateway's, where some phones run the real client.
+    pub datagram_keys: Vec<SealingKey>,
     /// How many jobs fit in a gateway's journal. Such disks are small, and are never wiped.
     pub journal_jobs: Option<usize>,
     pub provers: usize,
@@ -93,12 +97,22 @@ impl Setting {
             gateways: GATEWAYS,
             dispatchers: DISPATCHERS,
             zones: 1,
+            datagram_keys: Vec::new(),
             journal_jobs: None,
             provers: 2,
             queue_bytes: 2 << 30,
             resident_eras: 2,
             page_size: 1024,
         })
+    }
+
+    /// Its gateways take datagrams too.
+    pub fn for_real_clients(self) -> Self {
+        let keys = (0..self.gateways).map(|it| datagram_secret(it).public());
+        Self {
+            datagram_keys: keys.collect(),
+            ..self
+        }
     }
 
     pub fn keyring(&self) -> &Keyring {

@@ -69,7 +69,7 @@ pub struct World {
     pub mirrors: Vec<Mirror>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
-    /// Of the gateways that can be overloaded.
+    /// By gateway.
     pub doors: BTreeMap<usize, Door>,
     pub dispatchers: Vec<Dispatcher>,
     pub provers: Vec<Prover>,

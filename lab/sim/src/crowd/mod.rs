@@ -69,7 +69,7 @@ impl Scene {
             provers: (slots / SLOTS_OF_PROVER).round() as usize,
             ..Setting::plain(&mut net.rng, crowd, fleet.replicas.0)?
         };
-        let mut world = World::new(net, setting)?;
+        let mut world = World::new(net, setting.for_real_clients())?;
         for index in 0..world.devices.len() {
             world.devices[index].wallet.set_proving(Proving::Pool);
             world.devices[index].wallet.set_watching(false);
@@ -119,6 +119,13 @@ impl World {
         for index in shops.clone() {
             self.devices[index].wallet.set_watching(true);
             self.poll(Node::Device(index))?;
+        }
+        for index in shops.end..self.devices.len() {
+            let distance = millis(&mut self.net.rng, 25..100);
+            self.net.machine(Node::Device(index)).distance = Some(distance);
+            if self.net.chance(scene.mix.cold_share) {
+                self.start_client(index);
+            }
         }
         self.run_until(FIRST_TAP)?;
         (scene.fleet.machines()).for_each(|(node, it)| self.net.set_capacity(node, it));

@@ -32,6 +32,7 @@ pub(super) struct Sample {
     pub reads: u64,
     pub failed_reads: u64,
     proofs: u64,
+    dials: u64,
     blocks: u64,
     terms: u64,
     datagrams: u64,
@@ -51,7 +52,8 @@ pub struct Report {
 impl World {
     pub(super) fn sample(&self) -> Sample {
         let mut sample = self.crowd.as_ref().expect("it plays").counts.clone();
-        sample.proofs = *self.net.counts.get("proofs in the pool").unwrap_or(&0);
+        let count = |what| *self.net.counts.get(what).unwrap_or(&0);
+        (sample.proofs, sample.dials) = (count("proofs in the pool"), count("dials of phones"));
         (sample.blocks, sample.terms) = (self.oracle.report().height, self.log.term);
         for (node, it) in &self.net.hardware {
             sample.datagrams += it.datagrams as u64;
@@ -187,13 +189,14 @@ impl Report {
         for quantile in [0.5, 0.99] {
             write!(f, " {:>6}", shown(self.wait(span.clone(), quantile)))?;
         }
-        let counts: [fn(&Sample) -> u64; 6] = [
+        let counts: [fn(&Sample) -> u64; 7] = [
             |it| it.claims,
             |it| it.failures,
             |it| it.proofs,
             |it| it.failed_reads,
             |it| it.datagrams,
             |it| it.dropped,
+            |it| it.dials,
         ];
         (counts.into_iter()).try_for_each(|of| write!(f, " {:>7.0}", rate(of)))?;
         let blocks = self.change(span.clone(), |it| it.blocks) as f64 / span.len() as f64;
@@ -227,7 +230,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(
             f,
-            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs no read  UDP in dropped blocks \
+            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs no read  UDP in dropped   dials blocks \
              terms  gateway dispatch  replica  (% of cores/link); replicas' MB/s"
         )?;
         let [began, fell, end] = self.turning_points();

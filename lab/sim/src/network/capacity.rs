@@ -92,6 +92,14 @@ impl Network {
         self.hardware.contains_key(&node)
     }
 
+    pub fn has_unread_datagrams(&self, node: Node) -> bool {
+        let cores = self
+            .hardware
+            .get(&node)
+            .map(|it| &it.stations[Stage::Cores as usize]);
+        cores.is_some_and(|it| it.bytes_in((None, Kind::Datagram)) > 0)
+    }
+
     /// Whether a stream's writer may go on.
     pub fn has_room(&mut self, link: LinkId, from: Node) -> bool {
         let purpose = self.links.get(&link).and_then(|it| it.purpose);

@@ -18,6 +18,8 @@ pub enum Kind {
 
     /// Between a phone and a gateway. Only this kind is dropped when a buffer is full.
     Datagram,
+    Syn,
+    Handshake,
     Call,
     Reply,
 
@@ -97,6 +99,9 @@ impl Kind {
                 (PACKET_US, 0.0, Growth::None)
             }
             Datagram => (27.0, 0.0, Growth::InNumber),
+            // The kernel answers it.
+            Syn => (0.0, 0.0, Growth::InNumber),
+            Handshake => (83.0, 0.0, Growth::InNumber),
             // That of a refusal. The door adds the rest, once the call is served.
             Call => (5.5, 0.0, Growth::InNumber),
             Read => (PACKET_US, 0.0, Growth::InNumber),

@@ -35,7 +35,7 @@ pub enum Node {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FaultRates {
-    /// The chance that a connection breaks in a tenth of a second.
+    /// The chance that a connection breaks in a tenth of a second, and that a datagram is lost.
     loss: f64,
     /// The chance that a phone's call arrives several times.
     pub repeat: f64,
@@ -64,6 +64,8 @@ pub struct Machine {
     life: u32,
     pub is_down: bool,
     pub is_paused: bool,
+    /// A phone's time to any gateway. With none, each message draws its own.
+    pub distance: Option<Duration>,
     pub link_delay: Duration,
     pub disk_delay: Duration,
     /// How far its date is ahead.
@@ -202,7 +204,8 @@ impl Network {
 
     /// A message on no link, which may be lost or overtaken.
     pub fn post(&mut self, from: Node, to: Node, message: Message, act: impl Act) {
-        if !self.cuts.contains(&(from, to)) {
+        let is_lost = message.kind == Kind::Datagram && self.chance(self.fault_rates.loss);
+        if !is_lost && !self.cuts.contains(&(from, to)) {
             self.depart([from, to], None, message, Box::new(act));
         }
     }
@@ -272,6 +275,11 @@ impl Network {
         if let Some([own, _]) = self.ends(link, node) {
             (own.is_open, own.if_lost) = (false, None);
         }
+    }
+
+    /// Ends a link at both ends at once, with all that is on its way. Neither is told.
+    pub fn forget(&mut self, link: LinkId) {
+        self.links.remove(&link);
     }
 
     /// The other end, while `node`'s is open.
@@ -401,6 +409,9 @@ impl Network {
         let FaultRates {
             stray, jitter_ms, ..
         } = self.fault_rates;
+        if let Some(distance) = self.machines[&from.min(to)].distance {
+            return distance;
+        }
         let range = match from.min(to) {
             Node::Device(_) if self.chance(stray) => 25..25_000,
             Node::Device(_) => 25..100 + jitter_ms,

@@ -1,0 +1,190 @@
+//! A gateway's doors: calls come in by them, and replies go out.
+
+mod datagrams;
+mod rounds;
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use anyhow::Result;
+use tally_api::{Call, CallBody, ReplyBody, Request, serve::Responder};
+use tally_client::machine::{self as client, Socket};
+use tally_gateway_machine::{self as machine, Client, Decoded};
+use tally_protocol::{Intent, VERSION};
+
+use self::datagrams::Datagrams;
+pub use self::datagrams::datagram_secret;
+use self::rounds::Rounds;
+use crate::device::Question;
+use crate::network::{Kind, LinkId, Message, Node};
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Door {
+    /// Where some phones run the real client.
+    datagrams: Option<Datagrams>,
+    /// Where the cores are counted.
+    rounds: Option<Rounds>,
+    /// By session and call: whether its caller has gone.
+    under_way: BTreeMap<(LinkId, u64), Rc<Cell<bool>>>,
+}
+
+pub struct Caller {
+    question: Question,
+    way: Way,
+}
+
+/// How a reply gets back.
+enum Way {
+    /// The link that stands in for the client.
+    OwnLink(LinkId, Rc<Cell<bool>>),
+    Session(Session, u64, Rc<Cell<bool>>),
+    Datagram(Responder),
+}
+
+/// A real client's connection.
+#[derive(Clone, Copy)]
+pub struct Session {
+    pub device: usize,
+    pub socket: Socket,
+    pub link: LinkId,
+}
+
+impl machine::Caller for Caller {
+    fn is_gone(&self) -> bool {
+        match &self.way {
+            Way::OwnLink(_, is_gone) | Way::Session(.., is_gone) => is_gone.get(),
+            Way::Datagram(responder) => responder.is_gone(),
+        }
+    }
+}
+
+impl Kind {
+    pub fn of_request(self, request: &Request) -> Message {
+        self.sized(CallBody::from(request.clone()).encoded_len())
+    }
+
+    pub fn of_reply(self, body: &ReplyBody) -> Message {
+        self.sized(body.encoded_len())
+    }
+}
+
+impl World {
+    pub fn open_door(&mut self, index: usize) {
+        self.doors.insert(index, Door::default());
+        if !self.setting.datagram_keys.is_empty() {
+            self.serve_datagrams(index);
+        }
+        if self.net.has_capacity(Node::Gateway(index)) {
+            self.begin_round(index);
+        }
+    }
+
+    /// Follows each poll of the gateway's machine.
+    pub fn poll_door(&mut self, index: usize) {
+        self.charge_for_work(index);
+        self.send_datagrams(index);
+    }
+
+    fn door(&mut self, index: usize) -> &mut Door {
+        self.doors.get_mut(&index).expect("it opened at the start")
+    }
+
+    pub fn call_arrived(&mut self, index: usize, link: LinkId, question: Question) -> Result<()> {
+        let is_gone = Rc::new(Cell::new(false));
+        let way = Way::OwnLink(link, is_gone.clone());
+        self.net.if_lost(link, Node::Gateway(index), move |_| {
+            is_gone.set(true);
+            Ok(())
+        });
+        let client = Client::Connection(question.device as u64);
+        self.hand_over(index, client, Caller { question, way })
+    }
+
+    pub fn message_arrived(&mut self, session: Session, message: client::Message) -> Result<()> {
+        let (index, link) = (session.socket.server, session.link);
+        self.net.if_lost(link, Node::Gateway(index), move |world| {
+            let calls = (link, 0)..=(link, u64::MAX);
+            let ended = world.door(index).under_way.extract_if(calls, |_, _| true);
+            ended.for_each(|(_, is_gone)| is_gone.set(true));
+            Ok(())
+        });
+        if message.ping {
+            self.write_to(session, None);
+        }
+        for (id, body) in message.calls {
+            let is_gone = Rc::new(Cell::new(false));
+            self.door(index)
+                .under_way
+                .insert((link, id), is_gone.clone());
+            let caller = Caller {
+                question: Question::heard(self.net.now, index, body.try_into()?),
+                way: Way::Session(session, id, is_gone),
+            };
+            self.hand_over(index, Client::Connection(link), caller)?;
+        }
+        for id in message.cancels {
+            let cancelled = self.door(index).under_way.remove(&(link, id));
+            cancelled.inspect(|is_gone| is_gone.set(true));
+        }
+        Ok(())
+    }
+
+    fn hand_over(&mut self, index: usize, client: Client, caller: Caller) -> Result<()> {
+        let (network, request) = (self.setting.genesis().network(), &*caller.question.request);
+        let call = Decoded::new(&network, request.clone(), VERSION.into())?;
+        if let Call::Prove { intent, .. } | Call::Submit { intent, .. } = &request.call {
+            (self.oracle.promised).arrived(Intent::decode(&network, intent.clone())?.id());
+        }
+        self.tell_gateway(index, |it, now| it.handle_call(now, client, call, caller))
+    }
+
+    pub fn reply_to(&mut self, index: usize, caller: Caller, body: ReplyBody) -> Result<()> {
+        let (Caller { question, way }, reply) = (caller, body.clone().into_response());
+        self.oracle.answered(&question, &reply)?;
+        match way {
+            Way::OwnLink(link, _) => {
+                let heard = move |world: &mut World| world.reply_arrived(&question, Some(reply));
+                (self.net).reply(
+                    link,
+                    Node::Gateway(index),
+                    Kind::Reply.of_reply(&body),
+                    heard,
+                );
+            }
+            Way::Session(session, id, _) => {
+                if self
+                    .door(index)
+                    .under_way
+                    .remove(&(session.link, id))
+                    .is_some()
+                {
+                    self.write_to(session, Some((id, body)));
+                }
+            }
+            Way::Datagram(responder) => responder.reply(body),
+        }
+        Ok(())
+    }
+
+    /// With no reply, it is a pong.
+    fn write_to(&mut self, session: Session, reply: Option<(u64, ReplyBody)>) {
+        let message = (reply.as_ref()).map_or(Kind::Reply.bare(), |it| Kind::Reply.of_reply(&it.1));
+        let received = client::Received {
+            bytes: message.bytes as u64,
+            last: client::Heard::Message,
+            has_pong: reply.is_none(),
+            replies: Vec::from_iter(reply),
+        };
+        let Session {
+            device,
+            socket,
+            link,
+        } = session;
+        self.net
+            .send(link, Node::Gateway(socket.server), message, move |world| {
+                world.tell_client(device, |it, now| it.handle_received(now, socket, received))
+            });
+    }
+}
