@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use clap::{Parser, Subcommand};
+use anyhow::{Result, ensure};
+use clap::{Parser, Subcommand, ValueEnum};
 use tally_sim::{Narrow, Scene};
 
 #[derive(Parser)]
@@ -31,6 +31,11 @@ enum Name {
     Rush,
     /// The mirrors of 54 gateways pause for 3 s.
     Flight,
+    /// Every stage is offered 2, 4 and 10 times its limit. It prints a line for each.
+    Table {
+        #[arg(long, default_value_t = 8)]
+        deadline_s: u64,
+    },
     /// One stage is offered a multiple of its limit.
     Narrow {
         stage: Narrow,
@@ -42,9 +47,45 @@ enum Name {
     },
 }
 
+fn play_table(seed: u64, scale: usize, deadline: Duration) -> Result<()> {
+    let mut missed = 0;
+    for &stage in Narrow::value_variants() {
+        for &cold_share in if stage.is_gateway() {
+            &[0.1, 0.8][..]
+        } else {
+            &[0.1]
+        } {
+            let row = |peak| Scene {
+                seed,
+                scale,
+                ..Scene::past_the_limit(stage, peak, cold_share, deadline)
+            };
+            let limit = row(1.0).with_measured_limit()?.limit;
+            for peak in [2.0, 4.0, 10.0] {
+                let report = Scene { limit, ..row(peak) }.play()?;
+                let verdict = report.check().map_or("MISSED", |()| "met");
+                missed += usize::from(verdict != "met");
+                println!(
+                    "{stage:?}, cold {cold_share}, {peak} times: {verdict}: {}",
+                    report.in_a_line()
+                );
+            }
+        }
+    }
+    ensure!(missed == 0, "{missed} rows missed");
+    Ok(())
+}
+
 fn main() -> Result<()> {
     let args = Args::parse();
     let mut scene = match args.scene {
+        Name::Table { deadline_s } => {
+            return play_table(
+                args.seed,
+                args.scale.unwrap_or(25),
+                Duration::from_secs(deadline_s),
+            );
+        }
         Name::Rush => Scene::rush(),
         Name::Flight => Scene::flight(),
         Name::Narrow {
@@ -55,6 +96,9 @@ fn main() -> Result<()> {
         } => Scene::past_the_limit(stage, multiple, cold_share, Duration::from_secs(deadline_s)),
     };
     (scene.seed, scene.scale) = (args.seed, args.scale.unwrap_or(scene.scale));
+    if matches!(args.scene, Name::Narrow { .. }) {
+        scene = scene.with_measured_limit()?;
+    }
     if let Some(peak) = args.control {
         scene = scene.control(peak);
     }

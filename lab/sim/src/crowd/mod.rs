@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rand::prelude::*;
 use tally_protocol::Hash;
 use tally_timing::PROOF;
-use tally_wallet_machine::{Action, Event, Payment, Proving};
+use tally_wallet_machine::{Action, Event, Payment, Proving, Wallet};
 
 pub use self::report::Report;
 use self::report::{Sample, Tap};
@@ -71,8 +71,14 @@ impl Scene {
         };
         let mut world = World::new(net, setting.for_real_clients())?;
         for index in 0..world.devices.len() {
-            world.devices[index].wallet.set_proving(Proving::Pool);
-            world.devices[index].wallet.set_watching(false);
+            // One that was loaded reads its account at once. This one waits for its tap.
+            let it = &mut world.devices[index];
+            it.wallet = Wallet::funded(
+                world.setting.keys[it.account].clone(),
+                world.setting.genesis(),
+            );
+            it.wallet.set_proving(Proving::Pool);
+            world.poll(Node::Device(index))?;
         }
         world.add_mirrors(fleet.mirrors.0)?;
         // One that finds no block at its start stays away from the mirrors for long.
@@ -81,6 +87,23 @@ impl Scene {
         world.run_until(FIRST_TAP / 3)?;
         gateways.into_iter().try_for_each(|it| world.restart(it))?;
         Ok(world)
+    }
+
+    /// Takes `limit` as a guess, and finds it to within a tenth. A product that grows cheaper is so offered more.
+    pub fn with_measured_limit(mut self) -> Result<Self> {
+        const STEP: f64 = 1.1;
+        let fits =
+            |scene: &Self| anyhow::Ok(scene.clone().control(1.0).play()?.was_calm_at_its_peak());
+        let rises = fits(&self)?;
+        for _ in 0..30 {
+            let tried = self.limit;
+            self.limit *= if rises { STEP } else { 1.0 / STEP };
+            if fits(&self)? != rises {
+                self.limit = self.limit.min(tried);
+                return Ok(self);
+            }
+        }
+        bail!("the limit is nowhere near {:.0}", self.limit)
     }
 
     /// The error is a broken promise. How the load fared is in the report.

@@ -80,20 +80,16 @@ impl Report {
             "it was never calm: the first p99 is {}",
             shown(first)
         );
-        let due = scene.limit * scene.peak.min(1.0);
-        for span in spans(began..fell) {
-            let share = self.paid(span.clone()) / due;
-            ensure!(
-                share >= scene.share,
-                "payments got too little: {:.0}% in seconds {span:?}",
-                100.0 * share
-            );
-        }
-        let during = self.wait(began..fell, 0.99);
+        let share = self.worst_share();
         ensure!(
-            scene.peak > 1.0 || during < CALM_P99,
+            share >= scene.share,
+            "payments got too little: {:.0}%",
+            100.0 * share
+        );
+        ensure!(
+            scene.peak > 1.0 || self.was_calm_at_its_peak(),
             "a load that fits had a p99 of {}",
-            shown(during)
+            shown(self.wait(began..fell, 0.99))
         );
         let calm_after = self.calm_after();
         ensure!(
@@ -113,8 +109,22 @@ impl Report {
         Ok(())
     }
 
+    pub(super) fn was_calm_at_its_peak(&self) -> bool {
+        let [began, fell, _] = self.turning_points();
+        self.wait(began..fell, 0.99) < CALM_P99
+    }
+
+    /// Of the limit, or of the taps if those are fewer: what payers got in the worst 10 s of the trouble.
+    fn worst_share(&self) -> f64 {
+        let [began, fell, _] = self.turning_points();
+        let least = spans(began..fell)
+            .map(|it| self.paid(it))
+            .fold(f64::MAX, f64::min);
+        least / (self.scene.limit * self.scene.peak.min(1.0))
+    }
+
     /// From the end of the trouble until the first of the calm seconds that last to the end. Five are too few.
-    pub fn calm_after(&self) -> Option<Duration> {
+    fn calm_after(&self) -> Option<Duration> {
         let [_, fell, end] = self.turning_points();
         let last_slow = (fell..end).rfind(|it| self.wait(*it..it + 1, 0.99) >= CALM_P99);
         let from = last_slow.map_or(fell, |it| it + 1);
@@ -125,6 +135,19 @@ impl Report {
     fn failed_reads(&self) -> f64 {
         let last = self.samples.last().expect("a scene lasts");
         last.failed_reads as f64 / last.reads.max(1) as f64
+    }
+
+    pub fn in_a_line(&self) -> String {
+        let calm = self
+            .calm_after()
+            .map_or("never".into(), |it| format!("after {} s", it.as_secs()));
+        format!(
+            "payers got {:.0}% of {:.0}; calm {calm}; {:.1}% of reads failed; {} claims left",
+            100.0 * self.worst_share(),
+            self.scene.limit,
+            100.0 * self.failed_reads(),
+            self.claims_left()
+        )
     }
 
     fn claims_left(&self) -> usize {
@@ -243,10 +266,7 @@ impl Display for Report {
             ),
         };
         (rows.into_iter()).try_for_each(|span| self.write_span(f, span))?;
-        let calm = self
-            .calm_after()
-            .map_or("never".into(), |it| format!("after {it:?}"));
-        write!(f, "calm {calm}; {} claims left", self.claims_left())
+        write!(f, "{}", self.in_a_line())
     }
 }
 

@@ -69,6 +69,12 @@ pub enum Narrow {
     GatewayPackets,
 }
 
+impl Narrow {
+    pub fn is_gateway(self) -> bool {
+        matches!(self, Self::GatewayCores | Self::GatewayPackets)
+    }
+}
+
 impl Fleet {
     pub(super) fn machines(&self) -> impl Iterator<Item = (Node, Capacity)> {
         let roles = [Node::Gateway, Node::Dispatcher, Node::Replica, Node::Mirror];
@@ -79,7 +85,7 @@ impl Fleet {
 }
 
 impl Scene {
-    /// One stage is offered `peak` times its limit for 20 s.
+    /// One stage is offered `peak` times its limit for 20 s. That limit is a guess, until it is measured.
     pub fn past_the_limit(narrow: Narrow, peak: f64, cold_share: f64, deadline: Duration) -> Self {
         let wide = Capacity::SERVER;
         let mut fleet = Fleet {
@@ -97,30 +103,30 @@ impl Scene {
         let limit = match narrow {
             Narrow::Pool => {
                 fleet.proofs_a_second = 1000.0;
-                600.0
+                950.0
             }
             Narrow::Dispatchers => {
                 fleet.dispatchers.1.cores = 0.025;
-                1000.0
+                1330.0
             }
             Narrow::ReplicaCores => {
                 fleet.replicas.1.cores = 0.05;
-                1000.0
+                1200.0
             }
             Narrow::ReplicaLinks => {
                 fleet.replicas.1.bytes_a_second = 3e6;
-                1000.0
+                1100.0
             }
             Narrow::GatewayCores => {
                 fleet.gateways.1.cores = 0.1;
-                by_cold_share(1000.0, 450.0)
+                by_cold_share(1600.0, 620.0)
             }
             Narrow::GatewayPackets => {
                 fleet.gateways.1.packets_a_second = 5000.0;
-                by_cold_share(1000.0, 450.0)
+                by_cold_share(1500.0, 720.0)
             }
         };
-        let is_gateway = matches!(narrow, Narrow::GatewayCores | Narrow::GatewayPackets);
+        let is_gateway = narrow.is_gateway();
         let calm_within = seconds(5) + deadline * u32::from(!is_gateway);
         Self {
             seed: 0,
@@ -138,7 +144,7 @@ impl Scene {
             calm: 0.5,
             peak,
             mirrors_pause: Duration::ZERO,
-            lasts: [seconds(10), seconds(20), calm_within + seconds(15)],
+            lasts: [seconds(10), seconds(20), calm_within + seconds(10)],
             share: if is_gateway && peak > 4.0 { 0.5 } else { 0.9 },
             calm_within,
             // Reads go nowhere near the pool.
