@@ -79,6 +79,8 @@ impl World {
     }
 
     pub fn send_by_client(&mut self, index: usize, call: wallet::CallId, request: Request) {
+        let asked = std::fmt::from_fn(|f| f.pad(&format!("{:?}", request.call)));
+        (self.net).trace(format_args!("Device({index}) asks: {call} {asked:.24}"));
         let (now, it) = (self.unix_time(), self.client(index));
         if let Some(earlier) = it.calls.remove(&call) {
             it.machine.cancel(now, earlier);
@@ -98,6 +100,8 @@ impl World {
         }
         it.machine.handle_timeout(now);
         while let Some(output) = self.client(index).machine.poll_output() {
+            let brief = std::fmt::from_fn(|f| f.pad(&format!("{output:?}")));
+            (self.net).trace(format_args!("Device({index})'s client: {brief:.120}"));
             let Output::Answer(id, body) = output else {
                 self.carry_out_for_client(index, output)?;
                 continue;

@@ -4,6 +4,8 @@
 //! then a calm, in which every order must end and every note be claimed. Last, a machine limps
 //! again. An oracle checks the promises throughout.
 //!
+//! Other scenes give the machines a capacity, and offer them more than that.
+//!
 //! Every decision is made by the product's own state machines. This crate stands in for what is
 //! around them: sockets, timers and threads, and Raft, which `tally-consensus` simulates by itself.
 
@@ -41,4 +43,4 @@ pub use network::Capacity;
 pub use overload::{Goodput, overload};
 pub use regions::{RegionWaits, lose_a_region};
 pub use rivals::rivals_in_a_storm;
-pub use world::{Summary, run, run_with_mirrors, slow_gateway};
+pub use world::{Summary, run, run_with_mirrors, run_with_real_clients, slow_gateway};

@@ -27,6 +27,9 @@ struct Args {
     /// Run the storm over three gateways and a short pool, with rivals for most nonces.
     #[arg(long, conflicts_with_all = ["backlog", "business", "mirrors"])]
     rivals: bool,
+    /// Run the storm with the phones' real client.
+    #[arg(long, conflicts_with_all = ["backlog", "business", "rivals", "mirrors"])]
+    real_clients: bool,
     /// How many mirrors the gateways have in the storm.
     #[arg(long, default_value_t = 0, conflicts_with = "backlog")]
     mirrors: usize,
@@ -41,6 +44,7 @@ fn main() -> ExitCode {
     let next_seed = || seeds.lock().expect("nothing panics under it").next();
     let play = |seed, trace| match args.backlog {
         true => tally_sim::backlog_in_trouble(seed, trace),
+        false if args.real_clients => tally_sim::run_with_real_clients(seed, trace),
         false if args.rivals => tally_sim::rivals_in_a_storm(seed, trace),
         false if args.business => tally_sim::business_in_a_storm(seed, trace),
         false => tally_sim::run_with_mirrors(seed, args.mirrors, trace),

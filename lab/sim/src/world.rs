@@ -92,6 +92,21 @@ pub fn run_with_mirrors(seed: u64, mirrors: usize, print_trace: bool) -> Result<
     let setting = Setting::draw(&mut net.rng, 0, &[])?;
     let mut world = World::new(net, setting)?;
     world.add_mirrors(mirrors)?;
+    weather_a_storm(world)
+}
+
+/// The same, with phones that run the real client, and gateways that take its datagrams.
+pub fn run_with_real_clients(seed: u64, print_trace: bool) -> Result<Summary> {
+    let mut net = Network::new(seed, print_trace);
+    let setting = Setting::draw(&mut net.rng, 0, &[])?;
+    let mut world = World::new(net, setting.for_real_clients())?;
+    for index in 0..world.devices.len() {
+        world.start_client(index);
+    }
+    weather_a_storm(world)
+}
+
+fn weather_a_storm(mut world: World) -> Result<Summary> {
     let outcome = (world.run_until(WARM_UP))
         .and_then(|()| world.pay_while_one_limps(World::limp))
         .and_then(|()| world.storm(World::act))

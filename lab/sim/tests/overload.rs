@@ -1,7 +1,9 @@
 //! Past a limit, payments must get most of it, and calm must come back by itself. Each scene has a
 //! control below its limit. `examples/overload.rs` plays these and others, and prints their tables.
 
-use tally_sim::Scene;
+use std::time::Duration;
+
+use tally_sim::{Narrow, Scene};
 
 fn play(scene: &Scene) {
     let report = scene.play().unwrap_or_else(|error| panic!("{error:#}"));
@@ -17,6 +19,23 @@ fn payments_get_the_pool_in_a_rush_and_calm_returns_after_it() {
 #[test]
 fn a_pool_that_is_nearly_full_stays_calm() {
     play(&Scene::rush().control(0.6));
+}
+
+fn gateways_with_cold_phones(peak: f64) -> Scene {
+    let scene = Scene::past_the_limit(Narrow::GatewayCores, peak, 0.8, Duration::from_secs(8));
+    scene.with_measured_limit().unwrap()
+}
+
+/// The known issue record-10.
+#[test]
+#[should_panic(expected = "payments got too little")]
+fn payments_go_on_at_twice_the_gateways_limit_with_cold_phones_and_calm_returns() {
+    play(&gateways_with_cold_phones(2.0));
+}
+
+#[test]
+fn gateways_that_are_nearly_full_of_cold_phones_stay_calm() {
+    play(&gateways_with_cold_phones(1.0).control(0.8));
 }
 
 /// The known issue region-4.

@@ -107,6 +107,14 @@ fn the_promises_hold_through_a_storm_with_reads_and_feeds_from_mirrors() {
 }
 
 #[test]
+fn the_promises_hold_through_a_storm_with_the_real_client_and_its_seed_replays() {
+    let cases = ["calls by datagram", "dials of phones", "orders committed"];
+    assert_reaches(&cases, 2, tally_sim::run_with_real_clients);
+    let [first, second] = [2, 2].map(|seed| tally_sim::run_with_real_clients(seed, false).unwrap());
+    assert_eq!(first, second);
+}
+
+#[test]
 fn payments_go_on_when_the_leaders_region_is_cut_off_and_its_return_brings_no_second_dip() {
     for seed in 0..30 {
         let waits = tally_sim::lose_a_region(seed);

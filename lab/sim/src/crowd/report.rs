@@ -103,7 +103,10 @@ impl Report {
             100.0 * failed
         );
         let left = self.claims_left();
-        ensure!(left == 0, "claims were left: {left}");
+        ensure!(
+            left == 0 || !scene.finishes_claims,
+            "claims were left: {left}"
+        );
         let moves = self.change(0..self.samples.len() - 1, |it| it.terms);
         ensure!(moves == 0, "the load moved the lead: {moves} times");
         Ok(())

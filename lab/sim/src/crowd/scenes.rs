@@ -32,6 +32,8 @@ pub struct Scene {
     pub calm_within: Duration,
     /// The share of the phones' reads that may fail.
     pub failed_reads: f64,
+    /// Whether the second calm is long enough for all claims.
+    pub finishes_claims: bool,
 }
 
 /// How many machines each role has, and what one of them can carry.
@@ -123,7 +125,7 @@ impl Scene {
             }
             Narrow::GatewayPackets => {
                 fleet.gateways.1.packets_a_second = 5000.0;
-                by_cold_share(1500.0, 720.0)
+                by_cold_share(830.0, 720.0)
             }
         };
         let is_gateway = narrow.is_gateway();
@@ -149,6 +151,7 @@ impl Scene {
             calm_within,
             // Reads go nowhere near the pool.
             failed_reads: f64::from(!matches!(narrow, Narrow::Pool | Narrow::Dispatchers)),
+            finishes_claims: false,
         }
     }
 
@@ -166,6 +169,7 @@ impl Scene {
             // Claims can wait, so all of the pool is the payers' due.
             limit: it.fleet.proofs_a_second,
             lasts: [seconds(10), seconds(30), seconds(64)],
+            finishes_claims: true,
             ..it
         }
     }
@@ -205,6 +209,7 @@ impl Scene {
             share: 0.9,
             calm_within: Duration::ZERO,
             failed_reads: 1.0,
+            finishes_claims: true,
         }
     }
 
@@ -217,6 +222,7 @@ impl Scene {
             lasts: [seconds(2), seconds(10), seconds(5)],
             calm_within: Duration::ZERO,
             failed_reads: 0.0,
+            finishes_claims: true,
             ..self
         }
     }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::message::JUDGING;
 use super::station::{Job, Station};
 use super::{Act, Delivery, Kind, LinkId, Network, Node};
 
@@ -134,6 +135,14 @@ impl Network {
         };
         it.stations[Stage::Cores as usize].push((None, Kind::Local), job);
         self.serve(node, Stage::Cores);
+    }
+
+    /// Has a ledger judge so many transactions. That takes `otherwise` where the cores are not counted.
+    pub fn judge(&mut self, node: Node, count: usize, otherwise: Duration, act: impl Act) {
+        match self.has_capacity(node) {
+            true => self.work(node, JUDGING * (count * self.scale) as u32, act),
+            false => self.after(node, otherwise, act),
+        }
     }
 
     /// Gives the message back if it need not wait for that stage.

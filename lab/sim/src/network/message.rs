@@ -7,8 +7,10 @@ const PAYLOAD_BYTES: usize = 1448;
 const HEADER_BYTES: usize = 52;
 /// The kernel's time for one packet in and one out. `journal/simulated-capacity.md` derives every price.
 const PACKET_US: f64 = 7.4;
-/// Judging a transaction of 330 bytes takes a ledger 14 µs.
+/// A transaction of 330 bytes takes a ledger 14 µs in all. Checking it as it comes is 2.6 of those.
 const LEDGER_US_A_KB: f64 = 43.0;
+const CHECK_US_A_KB: f64 = 8.0;
+pub const JUDGING: Duration = Duration::from_nanos(11_400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
@@ -111,7 +113,7 @@ impl Kind {
             Proofs | Bulletin => (PACKET_US, 0.0, Growth::InSize(100)),
             Feed | Accounts => (PACKET_US, 7.0, Growth::InSize(530)),
             Block => (PACKET_US, LEDGER_US_A_KB, Growth::InSize(530)),
-            Offer | Append => (PACKET_US, LEDGER_US_A_KB, Growth::InSize(100)),
+            Offer | Append => (PACKET_US, CHECK_US_A_KB, Growth::InSize(100)),
             Jobs => (PACKET_US, 10.0, Growth::InSize(100)),
             Task => (PACKET_US, 25.0, Growth::InSize(100)),
             TaskDone => (PACKET_US, 45.0, Growth::InSize(32)),
