@@ -32,6 +32,7 @@ pub(super) struct Sample {
     pub reads: u64,
     pub failed_reads: u64,
     proofs: u64,
+    dials: u64,
     blocks: u64,
     terms: u64,
     datagrams: u64,
@@ -51,7 +52,8 @@ pub struct Report {
 impl World {
     pub(super) fn sample(&self) -> Sample {
         let mut sample = self.crowd.as_ref().expect("it plays").counts.clone();
-        sample.proofs = *self.net.counts.get("proofs in the pool").unwrap_or(&0);
+        let count = |what| *self.net.counts.get(what).unwrap_or(&0);
+        (sample.proofs, sample.dials) = (count("proofs in the pool"), count("dials of phones"));
         (sample.blocks, sample.terms) = (self.oracle.report().height, self.log.term);
         for (node, it) in &self.net.hardware {
             sample.datagrams += it.datagrams as u64;
@@ -78,20 +80,16 @@ impl Report {
             "it was never calm: the first p99 is {}",
             shown(first)
         );
-        let due = scene.limit * scene.peak.min(1.0);
-        for span in spans(began..fell) {
-            let share = self.paid(span.clone()) / due;
-            ensure!(
-                share >= scene.share,
-                "payments got too little: {:.0}% in seconds {span:?}",
-                100.0 * share
-            );
-        }
-        let during = self.wait(began..fell, 0.99);
+        let share = self.worst_share();
         ensure!(
-            scene.peak > 1.0 || during < CALM_P99,
+            share >= scene.share,
+            "payments got too little: {:.0}%",
+            100.0 * share
+        );
+        ensure!(
+            scene.peak > 1.0 || self.was_calm_at_its_peak(),
             "a load that fits had a p99 of {}",
-            shown(during)
+            shown(self.wait(began..fell, 0.99))
         );
         let calm_after = self.calm_after();
         ensure!(
@@ -105,14 +103,31 @@ impl Report {
             100.0 * failed
         );
         let left = self.claims_left();
-        ensure!(left == 0, "claims were left: {left}");
+        ensure!(
+            left == 0 || !scene.finishes_claims,
+            "claims were left: {left}"
+        );
         let moves = self.change(0..self.samples.len() - 1, |it| it.terms);
         ensure!(moves == 0, "the load moved the lead: {moves} times");
         Ok(())
     }
 
+    pub(super) fn was_calm_at_its_peak(&self) -> bool {
+        let [began, fell, _] = self.turning_points();
+        self.wait(began..fell, 0.99) < CALM_P99
+    }
+
+    /// Of the limit, or of the taps if those are fewer: what payers got in the worst 10 s of the trouble.
+    fn worst_share(&self) -> f64 {
+        let [began, fell, _] = self.turning_points();
+        let least = spans(began..fell)
+            .map(|it| self.paid(it))
+            .fold(f64::MAX, f64::min);
+        least / (self.scene.limit * self.scene.peak.min(1.0))
+    }
+
     /// From the end of the trouble until the first of the calm seconds that last to the end. Five are too few.
-    pub fn calm_after(&self) -> Option<Duration> {
+    fn calm_after(&self) -> Option<Duration> {
         let [_, fell, end] = self.turning_points();
         let last_slow = (fell..end).rfind(|it| self.wait(*it..it + 1, 0.99) >= CALM_P99);
         let from = last_slow.map_or(fell, |it| it + 1);
@@ -123,6 +138,19 @@ impl Report {
     fn failed_reads(&self) -> f64 {
         let last = self.samples.last().expect("a scene lasts");
         last.failed_reads as f64 / last.reads.max(1) as f64
+    }
+
+    pub fn in_a_line(&self) -> String {
+        let calm = self
+            .calm_after()
+            .map_or("never".into(), |it| format!("after {} s", it.as_secs()));
+        format!(
+            "payers got {:.0}% of {:.0}; calm {calm}; {:.1}% of reads failed; {} claims left",
+            100.0 * self.worst_share(),
+            self.scene.limit,
+            100.0 * self.failed_reads(),
+            self.claims_left()
+        )
     }
 
     fn claims_left(&self) -> usize {
@@ -187,13 +215,14 @@ impl Report {
         for quantile in [0.5, 0.99] {
             write!(f, " {:>6}", shown(self.wait(span.clone(), quantile)))?;
         }
-        let counts: [fn(&Sample) -> u64; 6] = [
+        let counts: [fn(&Sample) -> u64; 7] = [
             |it| it.claims,
             |it| it.failures,
             |it| it.proofs,
             |it| it.failed_reads,
             |it| it.datagrams,
             |it| it.dropped,
+            |it| it.dials,
         ];
         (counts.into_iter()).try_for_each(|of| write!(f, " {:>7.0}", rate(of)))?;
         let blocks = self.change(span.clone(), |it| it.blocks) as f64 / span.len() as f64;
@@ -227,7 +256,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(
             f,
-            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs no read  UDP in dropped blocks \
+            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs no read  UDP in dropped   dials blocks \
              terms  gateway dispatch  replica  (% of cores/link); replicas' MB/s"
         )?;
         let [began, fell, end] = self.turning_points();
@@ -240,10 +269,7 @@ impl Display for Report {
             ),
         };
         (rows.into_iter()).try_for_each(|span| self.write_span(f, span))?;
-        let calm = self
-            .calm_after()
-            .map_or("never".into(), |it| format!("after {it:?}"));
-        write!(f, "calm {calm}; {} claims left", self.claims_left())
+        write!(f, "{}", self.in_a_line())
     }
 }
 
