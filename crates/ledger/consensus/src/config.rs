@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tally_timing::{ELECTION, HICCUP, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 
 use crate::campaign::TURN;
@@ -13,6 +14,8 @@ use crate::{Checkpoint, Position, ReplicaIndex, ReplicaSet, Stash};
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// Entries are read, sent and synced in groups of this size, or singly if they are longer.
 pub(crate) const BATCH_BYTES: u64 = 1 << 20;
+/// This much takes 10 ms on a link of 100 Mbit/s.
+pub(crate) const CATCH_UP_BYTES: u64 = 128 << 10;
 /// So much log is applied in about a second, and is worth keeping however small the state.
 const QUICKLY_APPLIED_BYTES: u64 = 64 << 20;
 /// Every replica's index is below this.
@@ -62,7 +65,11 @@ pub struct Config {
     /// An entry that was committed, by the word of something that outlives every disk. The gate stays
     /// shut until some voter's log ends there or later.
     pub floor: Option<Position>,
+    /// Says when so many bytes may leave for a follower that is catching up. `None` holds nothing back.
+    pub pace: Option<Pace>,
 }
+
+pub type Pace = Arc<dyn Fn(usize) -> BoxFuture<'static, ()> + Send + Sync>;
 
 impl Config {
     pub fn new(index: ReplicaIndex, members: ReplicaSet, folder: impl Into<PathBuf>) -> Self {
@@ -74,6 +81,7 @@ impl Config {
             stash: Stash::default(),
             retained_bytes: 16 << 30,
             floor: None,
+            pace: None,
         }
     }
 

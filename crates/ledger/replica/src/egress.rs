@@ -97,17 +97,21 @@ impl Egress {
         self.sent[purpose as usize].inc_by(bytes as u64);
     }
 
-    async fn next_piece(&self, purpose: Purpose, rest: &mut Bytes) -> Bytes {
-        loop {
-            let (wait, rate) = self.with(|it, now| (it.wait(now, purpose), it.rate()));
-            if wait.is_zero() {
-                let most = LEAST_PIECE_BYTES.max((rate / PIECES_PER_SECOND) as usize);
-                let piece = rest.split_to(most.min(rest.len()));
-                self.spend(purpose, piece.len());
-                return piece;
-            }
+    /// Waits until `bytes` may leave, and counts them.
+    pub async fn take_turn(&self, purpose: Purpose, bytes: usize) {
+        while let wait = self.with(|it, now| it.wait(now, purpose))
+            && !wait.is_zero()
+        {
             sleep(wait).await;
         }
+        self.spend(purpose, bytes);
+    }
+
+    async fn next_piece(&self, purpose: Purpose, rest: &mut Bytes) -> Bytes {
+        let most = self.with(|it, _| it.rate() / PIECES_PER_SECOND) as usize;
+        let piece = rest.split_to(most.max(LEAST_PIECE_BYTES).min(rest.len()));
+        self.take_turn(purpose, piece.len()).await;
+        piece
     }
 
     fn pace(

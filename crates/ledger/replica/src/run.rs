@@ -39,6 +39,7 @@ use crate::{
     reads::Reads,
     register::Registrar,
     restore::{self, Joined, Restore, StartOver},
+    rules::Purpose,
     salvage::SetAside,
     service::{self, Service},
     storage::{self, LogFault, Storage},
@@ -169,12 +170,17 @@ async fn start(
         verifier: verifier.clone(),
         driver: driver.clone(),
     };
-    let chartered = folder.clone();
+    let (chartered, egress) = (folder.clone(), driver.egress.clone());
+    let pace = move |bytes| {
+        let egress = egress.clone();
+        async move { egress.take_turn(Purpose::Blocks, bytes).await }.boxed()
+    };
     let config = Config {
         present_members: Arc::new(move || links::members(&chartered)),
         retained_bytes: settings.retained_log_bytes,
         stash: driver.stash.clone(),
         floor,
+        pace: Some(Arc::new(pace)),
         ..Config::new(index, links::members(folder), storage.log_dir)
     };
     let dialer = new_links();

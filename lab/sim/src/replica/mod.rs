@@ -279,9 +279,11 @@ impl World {
             Output::Relay { stream, leader } => self.relay(index, stream, leader as usize)?,
             Output::EndStream(stream, refusal) => self.end_stream(index, stream, Some(refusal))?,
             Output::Apply(block) => {
+                let count = block.entries.iter().flat_map(Entry::intents).count();
                 it.unapplied.push_back(block);
                 let takes = millis(&mut self.net.rng, 0..3);
-                self.net.after(node, takes, move |it| it.apply(index));
+                self.net
+                    .judge(node, count, takes, move |it| it.apply(index));
             }
             Output::Attested(attested, for_feeds) => {
                 let view = &attested.block.view;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::{Entry, Vote};
-use crate::config::BATCH_BYTES;
+use crate::config::{BATCH_BYTES, CATCH_UP_BYTES};
 use crate::members::{Change, Members, Roster};
 use crate::{Checkpoint, Location, Position};
 
@@ -125,10 +125,26 @@ impl LogState {
 
     /// As many of `indexes` as make a batch, and none if the first is not held.
     pub fn batch(&self, indexes: Range<u64>) -> Vec<Slot> {
+        self.up_to(BATCH_BYTES, indexes)
+    }
+
+    /// A request leaves whole, however it is paced. So a follower that is catching up gets short ones.
+    pub fn for_follower(&self, indexes: Range<u64>) -> Vec<Slot> {
+        let batch = self.batch(indexes.clone());
+        match batch
+            .last()
+            .is_some_and(|it| Some(it.position) < self.committed)
+        {
+            true => self.up_to(CATCH_UP_BYTES, indexes),
+            false => batch,
+        }
+    }
+
+    fn up_to(&self, bytes: u64, indexes: Range<u64>) -> Vec<Slot> {
         let Some(first) = self.slot(indexes.start) else {
             return Vec::new();
         };
-        let limit = first.span.end.max(first.span.start + BATCH_BYTES);
+        let limit = first.span.end.max(first.span.start + bytes);
         self.range(indexes)
             .take_while(|slot| slot.span.end <= limit)
             .cloned()

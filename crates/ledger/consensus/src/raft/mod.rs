@@ -1,5 +1,6 @@
 //! Everything that ties openraft to our log, transport and settings.
 
+mod catch_up;
 pub mod convert;
 mod network;
 mod storage;

@@ -27,7 +27,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::storage::Snapshot;
-use super::{RETRY_INTERVAL, Types, convert, must_be_quiet};
+use super::{RETRY_INTERVAL, Types, catch_up, convert, must_be_quiet};
 use crate::config::{BATCH_TIMEOUT, CALL_TIMEOUT, time_to_send};
 use crate::node::Node;
 use crate::transport::{AppendReplies, Staged, Traffic};
@@ -96,7 +96,13 @@ impl PeerClient {
             pre_vote,
             handed_over_by: asked.leadership_transfer_from.map(convert::vote),
         });
-        let reply::Kind::Vote(reply) = node.call(self.peer, request, CALL_TIMEOUT).await? else {
+        // A grant waits for the voter's disk.
+        let patience = if pre_vote {
+            CALL_TIMEOUT
+        } else {
+            BATCH_TIMEOUT
+        };
+        let reply::Kind::Vote(reply) = node.call(self.peer, request, patience).await? else {
             bail!("the voter answered another question");
         };
         if reply.granted && !pre_vote && node.log.state.get().members().voters().len() > 3 {
@@ -161,7 +167,7 @@ impl PeerClient {
         let unanswered = Arc::new(Mutex::new(VecDeque::new()));
 
         let (sender, sent) = (node.clone(), unanswered.clone());
-        let requests = requests.scan((), move |(), request| {
+        let requests = catch_up::paced(node.clone(), requests).scan((), move |(), request| {
             let request = convert::append_to_wire(request);
             let request = request.inspect_err(|error| sender.halt.fail(error)).ok();
             sent.lock()

@@ -126,7 +126,7 @@ impl RaftLogReader<Types> for Log {
         start: u64,
         end: u64,
     ) -> io::Result<Vec<EntryOf<Types>>> {
-        let slots = self.state.get().batch(start..end);
+        let slots = self.state.get().for_follower(start..end);
         Ok(self
             .load(&slots)
             .await?

@@ -23,7 +23,7 @@ pub enum Purpose {
     /// Reads of which one may be megabytes.
     Pages,
     Checkpoints,
-    /// Old blocks, for a peer that lacks them.
+    /// Old blocks and old entries of the log, for a peer that lacks them.
     Blocks,
     /// New blocks, for mirrors.
     Mirrors,
@@ -103,7 +103,8 @@ impl Pacer {
             return Duration::ZERO;
         }
         bucket.held[0] = true;
-        let wait = Duration::from_secs_f64(-bucket.bytes / (self.rate.bytes_a_second * purpose.weight()));
+        let wait =
+            Duration::from_secs_f64(-bucket.bytes / (self.rate.bytes_a_second * purpose.weight()));
         wait.clamp(Duration::from_millis(1), STEP / 4)
     }
 

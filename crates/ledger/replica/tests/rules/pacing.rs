@@ -83,7 +83,11 @@ fn run_with_jumps(
     queues_ms.sort_by(f64::total_cmp);
     let seconds = (RUN_MS - ONSET_MS) as f64 / 1000.0;
     let sent = sent.iter().map(|it| it / seconds).collect();
-    Outcome { queues_ms, sent, longest_wait }
+    Outcome {
+        queues_ms,
+        sent,
+        longest_wait,
+    }
 }
 
 #[test]
