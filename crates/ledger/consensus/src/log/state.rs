@@ -130,13 +130,9 @@ impl LogState {
 
     /// A request leaves whole, however it is paced. So a follower that is catching up gets short ones.
     pub fn for_follower(&self, indexes: Range<u64>) -> Vec<Slot> {
-        let batch = self.batch(indexes.clone());
-        match batch
-            .last()
-            .is_some_and(|it| Some(it.position) < self.committed)
-        {
+        match indexes.start < next_index(self.committed) {
             true => self.up_to(CATCH_UP_BYTES, indexes),
-            false => batch,
+            false => self.batch(indexes),
         }
     }
 

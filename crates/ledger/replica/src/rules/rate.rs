@@ -26,7 +26,7 @@ const CUTS: [f64; 4] = [0.7, 0.5, 0.25, 0.06];
 /// A cut shows in the probes by then.
 const STEPS_PER_CUT: u32 = 3;
 /// A lateness that has outlasted every cut has another cause.
-const STEPS_TO_SHED: u32 = 20;
+const STEPS_TO_SHED: u32 = 17;
 /// The noise falls by one of these and rises by nine, so it settles above nine probes in ten.
 const NOISE_STEP: Duration = Duration::from_micros(750);
 const MOST_NOISE: Duration = HICCUP;
@@ -94,9 +94,10 @@ impl Default for Rate {
 }
 
 impl Rate {
-    /// Whether sending less may yet mend the replica's lateness.
+    /// Whether sending less may yet mend the replica's lateness. A queue outlasts what made it.
     pub fn can_shed(&self) -> bool {
-        self.bytes_a_second.min(self.used) > LEAST && self.late_steps < STEPS_TO_SHED
+        let has_load = self.queue.is_some() || self.bytes_a_second.min(self.used) > LEAST;
+        has_load && self.late_steps < STEPS_TO_SHED
     }
 
     pub fn handle_step(&mut self, step: &Step) {
