@@ -16,20 +16,25 @@ use super::{Payload, Types};
 use crate::node::Node;
 
 /// A log that commits does so more often than this.
-const STALLED_AFTER: Duration = HICCUP.saturating_mul(3);
+const STALLED_AFTER: Duration = HICCUP.saturating_mul(5);
+/// A new leader sends this much at once, since it cannot know yet which followers it needs.
+const HEAD_START_BYTES: usize = 1 << 20;
 
 /// One stream's view of the log's growth.
 #[derive(Default)]
 struct CatchUp {
     /// The committed index at the last look, and when that was.
     seen: Option<(u64, Instant)>,
+    /// Or else the first look. Socket buffers take megabytes before the next commit.
     grew_at: Option<Instant>,
+    head_start: usize,
     /// Entries that were committed while the follower was behind, and have not been made up for.
     free_entries: u64,
 }
 
 impl CatchUp {
     fn handle_committed(&mut self, now: Instant, committed: u64) {
+        self.grew_at.get_or_insert(now);
         // What a follower misses while it takes nothing is a gain like any other.
         let last = self.seen.replace((committed, now));
         let Some((before, at)) = last.filter(|(before, _)| committed > *before) else {
@@ -87,7 +92,13 @@ async fn hold(node: &Node, catch_up: &mut CatchUp, request: &Request) {
             EntryPayload::Normal(Payload::Loaded(bytes)) => bytes.len(),
             _ => 0,
         });
-        let mut turn = pace(bytes.sum());
+        let (bytes, committed) = (bytes.sum(), node.log.state.get().committed);
+        let is_new = committed.is_none_or(|it| it.term < request.vote.leader_id.term);
+        if is_new && catch_up.head_start < HEAD_START_BYTES {
+            catch_up.head_start += bytes;
+            return;
+        }
+        let mut turn = pace(bytes);
         while timeout(HICCUP, &mut turn).await.is_err() && !look(catch_up) {}
     }
 }
@@ -101,11 +112,11 @@ mod tests {
         let (mut it, start) = (CatchUp::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
         it.handle_committed(at(0), 1000);
-        assert!(it.is_stalled(at(0)));
+        assert!(!it.is_stalled(at(0)));
         it.handle_committed(at(100), 1025);
         let gains = [110, 120, 130, 140].map(|last| it.is_a_gain(last, 10));
         assert_eq!(gains, [false, false, true, true]);
-        assert!(!it.is_stalled(at(400)) && it.is_stalled(at(401)));
+        assert!(!it.is_stalled(at(600)) && it.is_stalled(at(601)));
 
         // It was paused, and then it is level.
         it.handle_committed(at(5000), 2000);
