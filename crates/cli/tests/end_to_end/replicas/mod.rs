@@ -88,12 +88,12 @@ impl Replicas {
         };
         let cluster = LocalCluster::create(TALLY.as_ref(), dir.path(), Shape::default(), spec);
         let cluster = cluster.unwrap();
-        prepare(&cluster);
         let keys = cluster
             .operator()
             .issue_keys(&[Grant::Gateway, Grant::Prover])
             .await
             .unwrap();
+        prepare(&cluster);
         ALL.iter().for_each(|node| cluster.start(*node).unwrap());
         cluster.wait_ready(&ALL).await.unwrap();
         let (operator, keyring) = (cluster.operator(), cluster.keyring());
