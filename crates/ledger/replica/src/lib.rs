@@ -50,7 +50,7 @@ pub mod wire {
 }
 
 pub use chores::recall_headers;
-pub use feed::{Feed, LedgerState, accounts_page, summarize};
+pub use feed::{Feed, LedgerState, summarize};
 pub use logged::LoggedBlocks;
 pub use machine::Tip;
 pub use reads::{Answers, Failure};
