@@ -13,9 +13,16 @@ use tally_client::{
     sockets::{Datagrams, Sockets, Stream, System},
 };
 use tally_protocol::Keyring;
+use tally_timing::SLOWEST_ANSWER;
 use tonic::transport::Channel;
 
 use crate::{Peer, Role, Tls};
+
+/// It is also how a server watches the nodes that call it. One that is in a hurry pings for itself.
+pub(crate) const QUIET: KeepAlive = KeepAlive {
+    ping_after: SLOWEST_ANSWER.saturating_mul(3),
+    silence: SLOWEST_ANSWER.saturating_mul(7),
+};
 
 /// `host:port`, with an IPv6 address in brackets.
 pub fn join_address(host: &str, port: u16) -> String {
@@ -44,6 +51,11 @@ impl Tls {
             self.dialer(server, address, HTTP2)?,
             KeepAlive::BETWEEN_SERVERS,
         )
+    }
+
+    /// The same for a link that is seldom pinged, because no payment waits for its loss to be found.
+    pub fn quiet_endpoint(&self, server: Peer, address: &str) -> Result<Endpoint> {
+        Endpoint::new(self.dialer(server, address, HTTP2)?, QUIET)
     }
 
     /// A session for the reads of the `Tally` service.

@@ -27,6 +27,7 @@ pub mod status;
 pub mod testing;
 pub mod threads;
 mod tls;
+mod warm_channel;
 pub mod witness;
 
 pub use certificates::{CertificateAuthority, Terms};
@@ -44,3 +45,4 @@ pub use status::NodeStatus;
 pub use tally_client::{channel::Endpoint, names};
 pub use tally_config::{CertifiedKey, ClientFile, Secret, SecretName, files};
 pub use tls::{Certificate, Tls};
+pub use warm_channel::WarmChannel;

@@ -63,8 +63,6 @@ const ROOM_PART: usize = 16;
 const HANDSHAKE_TIMEOUT: Duration = SLOWEST_ROUND_TRIP.saturating_mul(4);
 /// A client that waits for notes pings within `IDLE_CONNECTION`.
 const IDLE_SILENCE: Duration = IDLE_CONNECTION.saturating_mul(2);
-/// Longer than a node waits for its server, so that the client's side decides.
-const NODE_SILENCE: Duration = SLOWEST_ANSWER.saturating_mul(2);
 /// Well inside a client's patience, or a long line would serve only those who are about to hang up.
 const TURN_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(2);
 /// The same for a listener in the background, which is then told to come back later.
@@ -422,7 +420,7 @@ impl Entrance {
         let is_session = protocol == SESSION_PROTOCOL;
         let (filler, silence) = match protocol {
             SESSION_PROTOCOL => (FILLER, IDLE_SILENCE),
-            HTTP2 if peer.is_some() => (HTTP2_FILLER, NODE_SILENCE),
+            HTTP2 if peer.is_some() => (HTTP2_FILLER, crate::channel::QUIET.silence),
             HTTP2 => (HTTP2_FILLER, IDLE_SILENCE),
             _ => (&[][..], IDLE_SILENCE),
         };

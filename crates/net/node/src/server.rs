@@ -11,7 +11,7 @@ use tally_api::{
 };
 use tally_client::channel::{CONNECTION_WINDOW, HTTP2, MAX_FRAME, PING_TIMEOUT, STREAM_WINDOW};
 use tally_protocol::{SealingKey, hpke::SealingSecret};
-use tally_timing::{HICCUP, IDLE_CONNECTION, SLOWEST_ANSWER, STALL};
+use tally_timing::{HICCUP, IDLE_CONNECTION, SLOWEST_ANSWER};
 use tokio::{
     net::TcpListener,
     sync::{Notify, mpsc},
@@ -28,7 +28,9 @@ use tonic::{
 };
 
 use crate::{
-    Caller, Chain, Connection, NodeFolder, Peer, Role, Tls, doors,
+    Caller, Chain, Connection, NodeFolder, Peer, Role, Tls,
+    channel::QUIET,
+    doors,
     listener::{self, Admit},
     threads,
 };
@@ -37,7 +39,6 @@ use crate::{
 const STOP_GRACE: Duration = SLOWEST_ANSWER.checked_div(4).unwrap();
 const PROTOCOLS: &[&[u8]] = &[SESSION_PROTOCOL, HTTP2];
 
-const INTERNAL_PING_AFTER: Duration = STALL.checked_div(2).unwrap();
 const INTERNAL_MAX_STREAMS: u32 = 16_384;
 /// Diverted connections that their taker has not picked up yet. Further ones are closed.
 const DIVERTED_QUEUE: usize = 4096;
@@ -141,7 +142,7 @@ impl InternalServer {
             .max_frame_size(MAX_FRAME)
             .max_concurrent_streams(INTERNAL_MAX_STREAMS)
             .http2_max_pending_accept_reset_streams(Some(INTERNAL_MAX_STREAMS as usize))
-            .http2_keepalive_interval(Some(INTERNAL_PING_AFTER))
+            .http2_keepalive_interval(Some(QUIET.ping_after))
             .http2_keepalive_timeout(Some(PING_TIMEOUT));
         let admit = Admit::Roles(self.roles.into());
         let connections = listener::accept(listener, Vec::new(), &self.tls, admit, PROTOCOLS)?;

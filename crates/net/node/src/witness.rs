@@ -19,7 +19,7 @@ use tokio::{
 };
 use tonic::transport::Channel;
 
-use crate::{NodeFolder, Role, last_header::write_in_place};
+use crate::{NodeFolder, Peer, last_header::write_in_place};
 
 /// Amendments one after another. It only grows, so a write that is cut off harms none of the earlier.
 pub const FILE: &str = "witnessed-orders";
@@ -42,7 +42,11 @@ fn is_genuine(genesis: &Genesis, amendment: &SignedAmendment) -> bool {
 /// The task never ends. Nothing waits for it, and a file that is damaged or cannot be written only
 /// witnesses less.
 pub fn task(folder: &NodeFolder) -> Result<impl Future<Output = ()> + use<>> {
-    let replicas = (folder.tls).channels(Role::Replica, &folder.replica_places())?;
+    let link = |(index, at): (u32, String)| folder.tls.quiet_endpoint(Peer::replica(index), &at);
+    let links = (0..).zip(folder.replica_places()).map(link);
+    let replicas: Vec<_> = links
+        .map(|it| Ok(it?.connect_lazy()))
+        .collect::<Result<_>>()?;
     let (genesis, path) = (folder.genesis().clone(), folder.path().join(FILE));
     Ok(async move {
         let (of, from) = (genesis.clone(), path.clone());
