@@ -4,6 +4,8 @@
 //! and a batch may be stored twice. That commits nothing twice, but it takes the room of a log that is
 //! already slow. So a stream is kept while the leader is at work on its batches.
 
+mod cadence;
+
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -13,12 +15,10 @@ use bytes::Bytes;
 use tally_api::pb::{Grant, Offered};
 use tally_timing::{HICCUP, STALL, ZONE_ROUND_TRIP};
 
+use self::cadence::Cadence;
 use crate::{
     Caller, Output, StreamId,
-    limits::{
-        BATCH_SPACING, CLOSING_MARGIN, KEPT_BYTES_PER_SECOND, LONGEST_BATCH_SPACING, PROBATION,
-        ROUTE_STALL, TICK,
-    },
+    limits::{KEPT_BYTES_PER_SECOND, PROBATION, ROUTE_STALL, TICK},
     outbox::Outbox,
     replicas::Replicas,
 };
@@ -49,8 +49,7 @@ pub(crate) struct Offers {
     /// Since when there has been no progress, while a batch is unstored or there is no credit.
     stuck_since: Option<Instant>,
     last_offer: Instant,
-    /// A batch that starts before then is in the open block.
-    last_call: Instant,
+    cadence: Cadence,
 }
 
 impl Offers {
@@ -64,7 +63,7 @@ impl Offers {
             open_at: now,
             stuck_since: Some(now),
             last_offer: now,
-            last_call: now,
+            cadence: Cadence::new(now),
         }
     }
 
@@ -108,13 +107,7 @@ impl Offers {
         let Some(stream) = self.stream.as_mut().filter(|stream| stream.id == id) else {
             return false;
         };
-        let open_for = Duration::from_micros(grant.open_for_us.into());
-        let last_call =
-            now + open_for.saturating_sub(replicas.delay_to(stream.replica) + CLOSING_MARGIN);
-        // A grant that was held up overstates the time, so only word of a later block moves it on.
-        if last_call < self.last_call || now >= self.last_call {
-            self.last_call = last_call;
-        }
+        (self.cadence).handle_grant(now, grant, replicas.delay_to(stream.replica));
         stream.heard = now;
         let stored = (grant.stored.saturating_sub(stream.stored) as usize).min(stream.carried);
         self.unstored.drain(..stored);
@@ -237,10 +230,9 @@ impl Offers {
         (self.stuck_since).is_some_and(|since| now >= since.max(stream.opened) + stall * stalls)
     }
 
-    /// Until the next batch. Reaching the leader early in a block gains nothing, so each gap is
-    /// half of the time that is left, and a close that comes early finds little waiting.
+    /// Until the next batch.
     pub fn batch_spacing(&self, now: Instant) -> Duration {
-        (self.last_call.duration_since(now) / 2).clamp(BATCH_SPACING, LONGEST_BATCH_SPACING)
+        self.cadence.spacing(now)
     }
 
     /// The credit left for a new batch.
@@ -253,12 +245,12 @@ impl Offers {
 
     /// The same, less what small transactions may yet need in the open block.
     pub fn spare_room(&self, now: Instant) -> usize {
-        let kept = KEPT_BYTES_PER_SECOND * self.last_call.duration_since(now).as_secs_f64();
+        let kept = KEPT_BYTES_PER_SECOND * self.cadence.time_left(now).as_secs_f64();
         self.room().saturating_sub(kept as usize)
     }
 
     pub fn more_spare_at(&self, now: Instant) -> Option<Instant> {
-        (now < self.last_call).then(|| now + self.batch_spacing(now))
+        (!self.cadence.time_left(now).is_zero()).then(|| now + self.batch_spacing(now))
     }
 
     pub fn push(&mut self, now: Instant, batch: Bytes) {
