@@ -1,8 +1,6 @@
 use std::ops::Add;
 use std::time::Duration;
 
-use smart_default::SmartDefault;
-
 /// An `Instant`, or a `Duration` since some start.
 pub trait Time: Copy + Ord + Add<Duration, Output = Self> {}
 
@@ -80,70 +78,12 @@ impl<T: Time> Rest<T> {
     }
 }
 
-/// One peer's record.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, SmartDefault)]
-pub struct Health<T> {
-    pub evidence: Evidence,
-    /// The present rest, or the last.
-    pub rest: Option<Rest<T>>,
-}
-
-impl<T: Time> Health<T> {
-    pub fn is_resting(&self, now: T) -> bool {
-        self.rest.is_some_and(|rest| now < rest.until)
-    }
-
-    /// Takes one look, which stands for `span` of time. Returns whether a rest has just begun.
-    ///
-    /// A peer that is shown slow during its rest starts that rest again, so it returns only once
-    /// it has been well for the whole length.
-    pub fn observe(&mut self, now: T, policy: &Policy, is_worse: bool, span: Duration) -> bool {
-        self.evidence.observe(policy, is_worse, span) && self.fail(now, policy)
-    }
-
-    /// For a fault that needs no more evidence. Returns whether a rest has just begun.
-    pub fn fail(&mut self, now: T, policy: &Policy) -> bool {
-        let begins = !self.is_resting(now);
-        match &mut self.rest {
-            Some(rest) if !begins => rest.until = now + rest.length,
-            rest => *rest = Some(Rest::after(*rest, now, policy)),
-        }
-        begins
-    }
-
-    /// Ends a rest early, as when no other peer is left. It still counts towards a relapse.
-    pub fn recall(&mut self, now: T) {
-        self.evidence = Evidence::default();
-        if let Some(rest) = &mut self.rest {
-            rest.until = rest.until.min(now);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const fn ms(count: u64) -> Duration {
         Duration::from_millis(count)
-    }
-
-    const POLICY: Policy = Policy {
-        slow_after: ms(300),
-        first_rest: ms(1000),
-        longest_rest: ms(4000),
-    };
-
-    /// Looks every 100 ms, and returns the times at which the peer left and came back.
-    fn changes(run_ms: u64, is_worse: impl Fn(u64, bool) -> bool) -> Vec<u64> {
-        let (mut health, mut rests) = (Health::default(), false);
-        let has_changed = |&now: &u64| {
-            let began = health.observe(ms(now), &POLICY, is_worse(now, rests), ms(100));
-            let rested = std::mem::replace(&mut rests, health.is_resting(ms(now)));
-            assert_eq!(began, rests && !rested);
-            rests != rested
-        };
-        (0..run_ms).step_by(100).filter(has_changed).collect()
     }
 
     #[test]
@@ -154,35 +94,5 @@ mod tests {
         assert!(!margin.is_exceeded(ms(1500), [ms(900), ms(800)]));
         assert!(!margin.is_exceeded(Duration::MAX, []));
         assert!(!margin.is_exceeded(ms(1), [Duration::MAX]));
-    }
-
-    #[test]
-    fn hiccups_do_not_add_up_but_a_stutter_does() {
-        assert_eq!(changes(60_000, |now, _| now % 500 < 200), []);
-        assert_eq!(changes(60_000, |now, _| now % 300 < 200), [400]);
-    }
-
-    #[test]
-    fn a_peer_returns_once_it_has_been_well_for_a_whole_rest() {
-        assert_eq!(changes(60_000, |now, _| now <= 5000), [200, 6000]);
-    }
-
-    #[test]
-    fn rests_double_for_a_peer_that_is_slow_only_under_load() {
-        let times = changes(13_000, |_, rests| !rests);
-        let rests: Vec<_> = times.chunks_exact(2).map(|it| it[1] - it[0]).collect();
-        assert_eq!(rests, [1000, 2000, 4000, 4000]);
-    }
-
-    #[test]
-    fn an_old_rest_is_forgiven_and_a_recalled_one_is_not() {
-        let mut health = Health::default();
-        assert!(health.fail(ms(0), &POLICY));
-        health.recall(ms(10));
-        assert!(!health.is_resting(ms(10)));
-        assert!(health.fail(ms(20), &POLICY));
-        assert_eq!(health.rest.unwrap().until, ms(2020));
-        assert!(health.fail(ms(10_020), &POLICY));
-        assert_eq!(health.rest.unwrap().length, POLICY.first_rest);
     }
 }

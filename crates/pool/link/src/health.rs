@@ -10,7 +10,7 @@ mod attention;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tally_health::{Health, Margin, Policy, Silence};
+use tally_health::{Health, Margin, Policy, Silence, State};
 use tally_protocol::LIFETIME_BLOCKS;
 use tally_timing::{Distance, HICCUP, READING_LIFE, RETRY_PAUSE, ZONE_ROUND_TRIP};
 
@@ -59,18 +59,6 @@ const CLOGGED_BYTES: u64 = 1 << 20;
 /// A dispatcher has its share of the provers and the jobs this long after it is taken into use.
 const WARM_UP: Duration = READING_LIFE;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Phase {
-    InUse {
-        since: Time,
-    },
-    Resting,
-    /// Its pings carry as many bytes as its jobs would.
-    OnTrial {
-        rounds_left: usize,
-    },
-}
-
 /// Why a dispatcher has just gone out of use.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Fault {
@@ -98,8 +86,10 @@ pub(crate) struct Dispatcher {
     is_in_reserve: bool,
     /// This gateway's jobs there.
     jobs: usize,
-    phase: Phase,
+    /// On trial, its pings carry as many bytes as its jobs would.
     health: Health<Time>,
+    /// Absent while its health keeps it out of use.
+    used_since: Option<Time>,
     silence: Silence,
     is_silent: bool,
     /// The others' round trip when it was left, and until when it is held to that. They are slower
@@ -118,10 +108,6 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    fn is_on_trial(&self) -> bool {
-        matches!(self.phase, Phase::OnTrial { .. })
-    }
-
     /// Answers come in order.
     fn owes_answer(&self) -> bool {
         self.rounds.back().is_some_and(|it| it.took.is_none())
@@ -141,7 +127,7 @@ impl Dispatcher {
     }
 
     fn is_in_use(&self, tip: u64) -> bool {
-        matches!(self.phase, Phase::InUse { .. }) && !self.is_silent && self.can_prove(tip)
+        self.used_since.is_some() && !self.is_silent && self.can_prove(tip)
     }
 
     /// It is at work, and takes jobs in more slowly than they are sent.
@@ -159,8 +145,7 @@ impl Dispatcher {
     fn took_under_load(&self, number: u64) -> Option<Duration> {
         let first = self.rounds.front()?.number;
         let round = self.rounds.get(number.checked_sub(first)? as usize)?;
-        let is_loaded =
-            matches!(self.phase, Phase::InUse { since } if since + WARM_UP <= round.sent);
+        let is_loaded = self.used_since.is_some_and(|it| it + WARM_UP <= round.sent);
         round
             .took
             .filter(|_| is_loaded && self.overloaded_until <= round.sent)
@@ -192,38 +177,23 @@ impl Dispatcher {
 
     fn take_into_use(&mut self, now: Time) {
         self.health.recall(now);
-        (self.phase, self.is_silent, self.standard) = (Phase::InUse { since: now }, false, None);
+        (self.used_since, self.is_silent, self.standard) = (Some(now), false, None);
     }
 
     /// Counts one round. Returns whether that takes it out of use.
     fn observe(&mut self, now: Time, is_late: bool, is_unable: bool) -> bool {
         let span = if is_late { TICK } else { TICK / AMENDS };
-        let is_in_use = matches!(self.phase, Phase::InUse { .. });
-        let policy = if is_in_use { &IN_USE } else { &OUT_OF_USE };
-        let is_slow = self.health.evidence.observe(policy, is_late, span) || is_unable;
-        match self.phase {
-            Phase::InUse { .. } if is_slow => {
-                self.health.fail(now, policy);
-                self.phase = Phase::Resting;
-                return true;
-            }
-            _ if is_slow => {
-                // A failed trial has cost no payment anything, so the rest grows no longer.
-                (self.health.rest.iter_mut()).for_each(|it| it.until = now + it.length);
-                self.phase = Phase::Resting;
-            }
-            Phase::Resting if !self.health.is_resting(now) => {
-                self.phase = Phase::OnTrial {
-                    rounds_left: ROUNDS,
-                }
-            }
-            Phase::OnTrial { rounds_left: 1 } => self.take_into_use(now),
-            Phase::OnTrial {
-                ref mut rounds_left,
-            } => *rounds_left -= 1,
-            _ => {}
+        let policy = self.used_since.map_or(&OUT_OF_USE, |_| &IN_USE);
+        let is_left = match is_unable {
+            true => self.health.fail(now, policy),
+            false => self.health.observe(now, policy, is_late, span),
+        };
+        if is_left {
+            self.used_since = None;
+        } else if self.used_since.is_none() && self.health.state(now) == State::InUse {
+            self.take_into_use(now);
         }
-        false
+        is_left
     }
 }
 
@@ -256,8 +226,8 @@ impl Dispatchers {
             .filter_map(|(index, it)| Some((*index, it.status.as_ref()?)))
     }
 
-    pub fn is_on_trial(&self, index: u32) -> bool {
-        self.all[&index].is_on_trial()
+    pub fn is_on_trial(&self, now: Time, index: u32) -> bool {
+        self.all[&index].health.state(now) == State::OnTrial
     }
 
     fn is_in_use(&self, index: u32) -> bool {
@@ -315,8 +285,8 @@ impl Dispatchers {
             is_connected: true,
             is_in_reserve: false,
             jobs: 0,
-            phase: Phase::InUse { since: now },
-            health: Health::default(),
+            health: Health::with_trial(ROUNDS as u32),
+            used_since: Some(now),
             silence: Silence::default(),
             is_silent: false,
             standard: None,
@@ -332,7 +302,8 @@ impl Dispatchers {
 
     pub fn handle_lost(&mut self, now: Time, index: u32) {
         if let Some(it) = self.all.get_mut(&index) {
-            (it.status, it.is_connected, it.phase) = (None, false, Phase::Resting);
+            (it.status, it.is_connected, it.used_since) = (None, false, None);
+            it.health.suspend();
             it.rounds.clear();
             (it.last_took, it.is_in_reserve) = (Duration::ZERO, false);
         }
@@ -401,7 +372,7 @@ impl Dispatchers {
             let it = self.all.get_mut(&index)?;
             it.judged = round;
             // One that is only starting has done nothing wrong.
-            let is_starting = it.height().is_none() && matches!(it.phase, Phase::InUse { .. });
+            let is_starting = it.height().is_none() && it.used_since.is_some();
             if it.observe(now, is_late, !it.can_prove(self.tip) && !is_starting) {
                 it.standard = best.map(|best| (best, now + IN_USE.longest_rest));
                 return Some(Fault::Slow);
@@ -487,7 +458,13 @@ impl Dispatchers {
         }
         let able = self.all.values_mut().filter(|it| it.can_prove(self.tip));
         let rest = |it: &Dispatcher| it.health.rest.map(|rest| rest.length);
-        if let Some(it) = able.min_by_key(|it| (it.is_silent, !it.is_on_trial(), rest(it))) {
+        if let Some(it) = able.min_by_key(|it| {
+            (
+                it.is_silent,
+                it.health.state(now) != State::OnTrial,
+                rest(it),
+            )
+        }) {
             it.take_into_use(now);
         }
     }

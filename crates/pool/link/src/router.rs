@@ -459,7 +459,7 @@ impl Router {
             (self.dispatchers.in_use()).filter(|it| self.dispatchers.is_in_reserve(it.0));
         let trial_bytes = self.bytes_a_round / (count - in_reserve.count() + 1);
         for (dispatcher, mut ping) in self.dispatchers.pings(now) {
-            if self.dispatchers.is_on_trial(dispatcher) {
+            if self.dispatchers.is_on_trial(now, dispatcher) {
                 ping.padding = vec![0; trial_bytes.min(MAX_PADDING_BYTES)].into();
             }
             self.send(dispatcher, Lane::Main, Sent::Ping(ping));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tally_timing::{READING_LIFE, STALL};
 
-use super::{Dispatcher, Dispatchers, LAGGING_BLOCKS, MARGIN, Phase, TICK};
+use super::{Dispatcher, Dispatchers, LAGGING_BLOCKS, MARGIN, TICK};
 use crate::Time;
 use crate::wire::{self, Ping, Status, WHOLE_SHARE};
 
@@ -37,7 +37,7 @@ impl Dispatcher {
     }
 
     fn is_in_doubt(&self, now: Time, tip: u64) -> bool {
-        !matches!(self.phase, Phase::InUse { .. })
+        self.used_since.is_none()
             || !self.can_prove(tip)
             || !self.health.evidence.is_clear()
             || self.is_overdue(now)
