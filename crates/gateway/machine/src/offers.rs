@@ -20,8 +20,11 @@ use crate::{
     Caller, Output, StreamId,
     limits::{KEPT_BYTES_PER_SECOND, PROBATION, ROUTE_STALL, TICK},
     outbox::Outbox,
-    replicas::Replicas,
+    replicas::{CALM_DELAY, Replicas},
 };
+
+/// Well within the time for which the leader believes a report.
+const CALM_REPORT: Duration = TICK.saturating_mul(4);
 
 struct Stream {
     id: StreamId,
@@ -49,6 +52,8 @@ pub(crate) struct Offers {
     /// Since when there has been no progress, while a batch is unstored or there is no credit.
     stuck_since: Option<Instant>,
     last_offer: Instant,
+    /// The last report showed no wait and no delay.
+    was_calm: bool,
     cadence: Cadence,
 }
 
@@ -63,6 +68,7 @@ impl Offers {
             open_at: now,
             stuck_since: Some(now),
             last_offer: now,
+            was_calm: false,
             cadence: Cadence::new(now),
         }
     }
@@ -258,7 +264,8 @@ impl Offers {
         self.stuck_since.get_or_insert(now);
     }
 
-    /// The next batch, if the credit allows. An idle stream still reports once a tick.
+    /// The next batch, if the credit allows. An idle stream still reports once a tick, or less often
+    /// while all is well.
     pub fn poll(
         &mut self,
         now: Instant,
@@ -266,15 +273,17 @@ impl Offers {
         delay: Option<Duration>,
     ) -> Option<Offered> {
         let stream = self.stream.as_mut()?;
+        let is_calm = pool_wait.is_zero() && delay.is_some_and(|it| it < CALM_DELAY);
+        let has_news = !(is_calm && self.was_calm) || self.stuck_since.is_some();
         let batch =
             (self.unstored.get(stream.carried)).filter(|_| stream.sent_bytes < stream.credit_bytes);
         if let Some(batch) = batch {
             stream.carried += 1;
             stream.sent_bytes += batch.len() as u64;
-        } else if now < self.last_offer + TICK {
+        } else if now < self.last_offer + if has_news { TICK } else { CALM_REPORT } {
             return None;
         }
-        self.last_offer = now;
+        (self.last_offer, self.was_calm) = (now, is_calm);
         Some(Offered {
             copied_to: 0,
             entries: batch.cloned().into_iter().collect(),

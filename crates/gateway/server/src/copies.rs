@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tally_api::pb::{Copied, Offered, replica_client::ReplicaClient};
-use tally_node::threads;
+use tally_node::{WarmChannel, threads};
 use tally_timing::{LATEST_COPY, RETRY_PAUSE};
 use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, transport::Channel};
 
 pub(crate) struct Copies {
-    replicas: Vec<Channel>,
+    replicas: Vec<WarmChannel>,
     /// Bit `i` stands for replica `i`.
     wanted: u32,
     /// A stream stays once it is there, since a copy that was promised must still go out.
@@ -36,7 +36,7 @@ struct Stream {
 }
 
 impl Copies {
-    pub fn new(replicas: Vec<Channel>) -> Self {
+    pub fn new(replicas: Vec<WarmChannel>) -> Self {
         Self {
             replicas,
             wanted: 0,
@@ -78,9 +78,9 @@ impl Copies {
     }
 }
 
-async fn keep_open(replica: Channel, stream: Shared) {
+async fn keep_open(replica: WarmChannel, stream: Shared) {
     loop {
-        if let Err(status) = carry(replica.clone(), &stream).await {
+        if let Err(status) = carry(replica.for_stream(), &stream).await {
             tracing::debug!(%status, "a stream of copies ended");
         }
         *stream.lock() = None;

@@ -6,23 +6,19 @@ use anyhow::Result;
 use http_body_util::BodyExt;
 use tally_api::{
     Refusal, adopt_charter,
-    pb::{
-        self, replica_client::ReplicaClient, tally_client::TallyClient,
-        watches_client::WatchesClient,
-    },
+    pb::{self, replica_client::ReplicaClient, watches_client::WatchesClient},
 };
 use tally_gateway_machine::{Slice, StreamId};
-use tally_node::{LastHeader, NodeFolder, Peer, Tls, threads};
+use tally_node::{Endpoint, LastHeader, NodeFolder, Peer, WarmChannel, threads};
 use tally_protocol::HeaderChecker;
-use tally_timing::{HICCUP, RETRY_PAUSE};
+use tally_timing::HICCUP;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::{JoinSet, spawn_blocking},
-    time::sleep,
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Status, body::Body, codegen::http::Response, transport::Channel};
+use tonic::{Status, body::Body, codegen::http::Response};
 use tower::ServiceExt;
 
 use crate::{
@@ -39,14 +35,16 @@ const TELL_OF_BYTES_EVERY: std::time::Duration = HICCUP.checked_div(2).unwrap();
 
 /// One kind of stream. Each has its own connections, so that none waits behind another's bytes.
 struct Kind {
-    replicas: Vec<Channel>,
+    replicas: Vec<WarmChannel>,
     open: Option<AbortOnDropHandle<()>>,
 }
 
 impl Kind {
-    fn new(folder: &NodeFolder, channel: fn(&Tls, Peer, &str) -> Result<Channel>) -> Result<Self> {
+    fn new(folder: &NodeFolder, adapt: fn(Endpoint) -> Endpoint) -> Result<Self> {
         let places = (0..).zip(folder.replica_places());
-        let replicas = places.map(|(index, at)| channel(&folder.tls, Peer::replica(index), &at));
+        let endpoints =
+            places.map(|(index, at)| folder.tls.quiet_endpoint(Peer::replica(index), &at));
+        let replicas = endpoints.map(|it| Ok(WarmChannel::new(adapt(it?))));
         Ok(Self {
             replicas: replicas.collect::<Result<_>>()?,
             open: None,
@@ -81,11 +79,6 @@ impl Kind {
     }
 }
 
-fn feed_channel(tls: &Tls, server: Peer, address: &str) -> Result<Channel> {
-    let endpoint = tls.endpoint(server, address)?;
-    Ok(endpoint.with_small_frames().connect_lazy())
-}
-
 /// Tells the machine while a feed's bytes arrive, since a whole block may take long.
 fn meter(body: Body, inbox: Inbox, stream: StreamId) -> Body {
     let mut told = Instant::now();
@@ -107,25 +100,22 @@ pub(crate) struct Streams {
     interests: mpsc::UnboundedSender<pb::Interest>,
     offers: Kind,
     pub copies: Copies,
-    _warming: JoinSet<()>,
+    _tasks: JoinSet<()>,
     /// The credit bounds its batches, and a stream that takes nothing is soon replaced.
     offered: mpsc::UnboundedSender<pb::Offered>,
 }
 
 impl Streams {
     pub fn new(folder: &NodeFolder, inbox: Inbox) -> Result<Self> {
-        let slices = Kind::new(folder, feed_channel)?;
-        let offers = Kind::new(folder, Tls::channel)?;
-        let mut warming = JoinSet::new();
-        for replica in slices.replicas.iter().chain(&offers.replicas) {
-            warming.spawn(keep_connected(replica.clone()));
-        }
+        let slices = Kind::new(folder, Endpoint::with_small_frames)?;
+        let offers = Kind::new(folder, |it| it)?;
+        let mut tasks = JoinSet::new();
         let last_header = LastHeader::of(folder);
-        warming.spawn(last_header.clone().keep_saving(folder.path().into()));
-        warming.spawn(tally_node::witness::task(folder)?);
+        tasks.spawn(last_header.clone().keep_saving(folder.path().into()));
+        tasks.spawn(tally_node::witness::task(folder)?);
         Ok(Self {
             last_header,
-            _warming: warming,
+            _tasks: tasks,
             // These connections carry nothing else, unless a follower relays the offers.
             copies: Copies::new(offers.replicas.clone()),
             inbox,
@@ -138,7 +128,10 @@ impl Streams {
     }
 
     pub fn watch(&mut self, stream: StreamId, replica: usize, opening: Vec<pb::Interest>) {
-        let (channel, inbox) = (self.slices.replicas[replica].clone(), self.inbox.clone());
+        let (channel, inbox) = (
+            self.slices.replicas[replica].for_stream(),
+            self.inbox.clone(),
+        );
         let metered = channel.map_response({
             let inbox = inbox.clone();
             move |response: Response<Body>| response.map(|body| meter(body, inbox, stream))
@@ -182,7 +175,8 @@ impl Streams {
     }
 
     pub fn open_offers(&mut self, stream: StreamId, replica: usize) {
-        let mut client = tally_node::client!(ReplicaClient, self.offers.replicas[replica].clone());
+        let mut client =
+            tally_node::client!(ReplicaClient, self.offers.replicas[replica].for_stream());
         let inbox = self.inbox.clone();
         let (offered, queue) = mpsc::unbounded_channel();
         self.offered = offered;
@@ -201,14 +195,5 @@ impl Streams {
     pub fn offer(&self, mut offered: pb::Offered) {
         self.copies.send(&mut offered);
         _ = self.offered.send(offered);
-    }
-}
-
-/// A channel dials only when it is used, and a failover should not wait for a handshake.
-async fn keep_connected(replica: Channel) {
-    let mut client = TallyClient::new(replica);
-    loop {
-        _ = client.get_header(pb::GetHeaderRequest::default()).await;
-        sleep(RETRY_PAUSE).await;
     }
 }

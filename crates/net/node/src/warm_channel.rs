@@ -37,10 +37,6 @@ impl WarmChannel {
 
     pub fn for_stream(&self) -> Channel {
         self.shared.1.notify_one();
-        self.for_call()
-    }
-
-    pub fn for_call(&self) -> Channel {
         self.shared.0.lock().clone()
     }
 }

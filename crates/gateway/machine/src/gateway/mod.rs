@@ -284,6 +284,11 @@ impl<C: Caller> Gateway<C> {
     fn tick(&mut self, now: Instant) {
         self.next_tick = now + TICK;
         self.replicas.judge(now);
+        let is_busy = self.jobs.has_any()
+            || self.out.reads.len() > 0
+            || self.fitness.unfit().is_some()
+            || (self.chain.as_ref()).is_none_or(|it| it.overdue(now) > TICK / 2);
+        self.replicas.set_busy(now, is_busy);
         if let Some(chain) = &mut self.chain {
             chain.compare(now, &self.replicas);
         }
