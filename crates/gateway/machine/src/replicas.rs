@@ -18,8 +18,8 @@ const PASSES: u32 = 4;
 
 /// A gateway that adds less to a payment is far from counting as slow.
 pub(crate) const CALM_DELAY: Duration = HICCUP.checked_div(4).unwrap();
-/// While nothing waits and all is well, a probe is put off by this much. The tip then still counts as fresh.
-const CALM_PAUSE: Duration = PROBE_PERIOD.saturating_mul(5);
+/// Between probes while nothing waits and all is well. The tip then still counts as fresh.
+const CALM_PERIOD: Duration = PROBE_PERIOD.saturating_mul(6);
 
 /// What came of asking a replica for its newest header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -103,13 +103,6 @@ impl Replica {
         rise
     }
 
-    /// `None` while a probe is open.
-    fn next_probe(&self, is_calm: bool) -> Option<Instant> {
-        let is_well = self.is_current() && !self.health.is_resting(self.asked);
-        let pause = CALM_PAUSE * u32::from(is_calm && is_well);
-        self.expected.is_none().then_some(self.due + pause)
-    }
-
     fn height(&self) -> Option<u64> {
         match self.last {
             Probed::Tip { height, .. } => Some(height),
@@ -152,7 +145,6 @@ pub(crate) struct Replicas {
     is_lossy: bool,
     /// How late this gateway's own timers run.
     lateness: Duration,
-    is_calm: bool,
 }
 
 impl Replicas {
@@ -310,35 +302,36 @@ impl Replicas {
     /// Call it every tick, with whether anything waits for a replica.
     pub fn set_busy(&mut self, now: Instant, is_busy: bool) {
         let is_calm = !is_busy && self.own_delay() < CALM_DELAY;
-        if std::mem::replace(&mut self.is_calm, is_calm) && !is_calm {
-            for it in self.all.iter_mut().chain(self.mirrors.all.values_mut()) {
-                it.due = it.due.max(now);
-            }
+        let soon = now + Duration::from_millis(1);
+        for it in self.all.iter_mut().chain(self.mirrors.all.values_mut()) {
+            it.due = match is_calm && it.is_current() && !it.health.is_resting(now) {
+                true => it.due.max(it.sent + CALM_PERIOD),
+                false => it.due.min(soon.max(it.sent + PROBE_PERIOD)),
+            };
         }
     }
 
     pub fn next_probe(&self) -> Option<Instant> {
-        let all = self.all.iter().chain(self.mirrors.all.values());
-        all.filter_map(|it| it.next_probe(self.is_calm)).min()
+        let idle = self
+            .all
+            .iter()
+            .chain(self.mirrors.all.values())
+            .filter(|it| it.expected.is_none());
+        idle.map(|it| it.due).min()
     }
 
     /// A replica or mirror that is to be asked now.
     pub fn start_probe(&mut self, now: Instant, tip: u64) -> Option<usize> {
-        let is_calm = self.is_calm;
-        let start = |it: &mut Replica| {
-            let due = it.next_probe(is_calm).filter(|due| *due <= now);
-            due.map(|due| (it.due, it.sent) = (due, now)).is_some()
-        };
+        let is_due = |it: &Replica| it.expected.is_none() && it.due <= now;
         let highest = tip.max(self.highest().unwrap_or(0));
-        for (server, mirror) in &mut self.mirrors.all {
-            if start(mirror) {
-                // A mirror begins on a block only once a replica has finished it.
-                mirror.expected = Some(highest.saturating_sub(1));
-                return Some(*server);
-            }
+        if let Some((server, mirror)) = self.mirrors.all.iter_mut().find(|it| is_due(it.1)) {
+            // A mirror begins on a block only once a replica has finished it.
+            (mirror.expected, mirror.sent) = (Some(highest.saturating_sub(1)), now);
+            return Some(*server);
         }
-        let index = self.all.iter_mut().position(start)?;
+        let index = self.all.iter().position(is_due)?;
         self.all[index].expected = Some(highest);
+        self.all[index].sent = now;
         let (late, weight) = (
             (now - self.all[index].due).min(HICCUP),
             4 * self.count() as u32,
