@@ -8,6 +8,6 @@ It was never released. It came with [the dispatchers' own news](../quiet-fleet.m
 As the cut healed, a gateway of the other side pinged with a share of zero. So the dispatcher took the other for unused, and called all its provers.
 Its own gateway then left it for being behind the chain, and a prover does not return within 2 s. Before, the same ping had carried the other's demand.
 
-**The mend.** A gateway counts for each dispatcher that it uses, whatever it gives the receiver. The first 160 seeds then passed, and `tests/machine/balance.rs` has the case.
+**The mend.** A gateway counts for each dispatcher that it uses, whatever it gives the receiver. The first 200 seeds then passed, and `tests/machine/balance.rs` has the case.
 
 **Why the pool's own simulation missed it.** Its links between dispatchers are never cut, so their news is always there first.
