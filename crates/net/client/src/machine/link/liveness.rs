@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tally_health::{Margin, Silence};
-use tally_timing::{HICCUP, READING_LIFE, RoundTrip, SLOWEST_ROUND_TRIP};
+use tally_timing::{HICCUP, PHONE_ROUND_TRIP, READING_LIFE, RoundTrip, SLOWEST_ROUND_TRIP};
 
 use crate::machine::{Heard, Patience};
 
@@ -22,6 +22,9 @@ pub(in crate::machine) const HEDGE: Margin = Margin {
     eighths: 10,
     slack: Duration::from_millis(25),
 };
+
+/// The least of that for a steady phone, or an eighth of its round trip if that is more.
+const STEADY_SLACK: Duration = Duration::from_millis(30);
 /// A busy server is not late until it has been silent for clearly longer than it lately was and
 /// came back from. Otherwise an overload would have its calls copied, and grow.
 const STUTTER: Margin = Margin {
@@ -34,6 +37,13 @@ const STUTTER_FADE: u32 = 1024;
 const REPLACE_AFTER: Duration = HICCUP.saturating_mul(4);
 /// A server that has answered this many pings since the last call is waiting itself.
 const PONGS_OF_A_LONG_WAIT: u32 = 4;
+
+/// How long a steady phone waits for an answer that is due at once. A far one hurries, so that this and
+/// its copy's round trip take about two of the round trips that most phones beat.
+pub(in crate::machine) fn steady_limit(round_trip: Duration) -> Duration {
+    let in_time = (2 * PHONE_ROUND_TRIP).saturating_sub(round_trip);
+    (HEDGE.limit(round_trip).min(in_time)).max(round_trip + STEADY_SLACK.max(round_trip / 8))
+}
 
 /// Who waits for what the server owes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -101,6 +111,10 @@ pub(in crate::machine) struct Liveness {
     pub is_greeted: bool,
     /// All its calls are datagrams in a long wait.
     pub probes_rarely: bool,
+    /// It carries a steady phone's call.
+    pub is_steady: bool,
+    /// Its gateway may hold a first answer back for this long.
+    pub answer_delay: Duration,
     last_heard: Heard,
     /// What has come since a read last ended with a whole frame.
     unfinished_bytes: u64,
@@ -129,6 +143,8 @@ impl Liveness {
             is_late: false,
             is_greeted: false,
             probes_rarely: false,
+            is_steady: false,
+            answer_delay: Duration::ZERO,
             last_heard: Heard::Message,
             unfinished_bytes: 0,
             silence: Silence::default(),
@@ -270,7 +286,7 @@ impl Liveness {
 
     pub fn end_nap(&mut self, now: Duration) {
         for _ in 0..self.nap.take().map_or(0, |it| it.skipped(now)) {
-            self.count_period();
+            self.count_period(self.patience.check_period);
         }
     }
 
@@ -281,16 +297,36 @@ impl Liveness {
         }
     }
 
+    /// The time to the next check. A steady phone's first answer is missed at its very time.
+    pub fn period(&self, round_trip: RoundTrip) -> Duration {
+        if self.is_late && self.silence.length() >= self.patience.quiet_in_a_long_wait {
+            return self.patience.check_period_in_a_silence;
+        }
+        let due = self.limits(Urgency::Payer, round_trip).0;
+        let left = due
+            .checked_sub(self.silence.length())
+            .filter(|it| !it.is_zero());
+        let left = left.filter(|_| self.is_steady && !self.is_greeted);
+        left.unwrap_or(Duration::MAX)
+            .min(self.patience.check_period)
+    }
+
     /// Returns the silence.
-    fn count_period(&mut self) -> Duration {
+    fn count_period(&mut self, period: Duration) -> Duration {
         self.stutter -= self.stutter / STUTTER_FADE;
-        self.silence.check(self.patience.check_period)
+        self.silence.check(period)
     }
 
     /// How long an answer may take, and how long after that the server is dead.
     fn limits(&self, urgency: Urgency, round_trip: RoundTrip) -> (Duration, Duration) {
         match urgency {
-            Urgency::Payer => (HEDGE.limit(round_trip.smoothed()), self.patience.dead_after),
+            Urgency::Payer => {
+                let limit = match self.is_steady {
+                    true => steady_limit(round_trip.smoothed()),
+                    false => HEDGE.limit(round_trip.smoothed()),
+                };
+                (limit + self.answer_delay, self.patience.dead_after)
+            }
             Urgency::Usual => (round_trip.late_after(), self.patience.dead_after),
             Urgency::Listener => (round_trip.late_after(), REPLACE_AFTER),
             Urgency::Background => (round_trip.late_after() + SLOWEST_ROUND_TRIP, REPLACE_AFTER),
@@ -313,7 +349,7 @@ impl Liveness {
             (self.silence, self.asked_at, self.is_late) = (Silence::default(), None, false);
             return Verdict::Idle;
         };
-        let silence = self.count_period();
+        let silence = self.count_period(self.period(round_trip));
         let is_stale = |measured_at| silence.is_zero() && now - measured_at > MEASURE_EVERY;
         if !self.is_greeted {
             self.asked_at = Some(Duration::ZERO);
@@ -412,6 +448,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_phone_checks_a_long_silence_seldom_and_gives_up_on_it_as_soon() {
+        let (mut liveness, mut now, mut checks) = (Liveness::new(Patience::PHONE), START, 0);
+        loop {
+            (now, checks) = (now + liveness.period(ROUND_TRIP), checks + 1);
+            if liveness.check(now, Some(Urgency::Payer), ROUND_TRIP) == Verdict::Dead {
+                break;
+            }
+        }
+        // 40 in the first second, and five in each of the others.
+        assert_eq!((checks, now.as_millis()), (81, 9200));
     }
 
     #[test]
