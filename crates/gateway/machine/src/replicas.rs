@@ -288,7 +288,10 @@ impl Replicas {
 
     /// Call it every tick, with whether anything waits for a replica.
     pub fn set_busy(&mut self, now: Instant, is_busy: bool) {
-        let is_calm = !is_busy && self.own_delay() < CALM_DELAY;
+        let may_be_lossy =
+            |it: &Replica| it.last_spike.is_some_and(|at| now < at + 2 * LOSS_MEMORY);
+        let is_calm =
+            !is_busy && self.own_delay() < CALM_DELAY && !self.all.iter().any(may_be_lossy);
         let soon = now + Duration::from_millis(1);
         for it in self.all.iter_mut().chain(self.mirrors.all.values_mut()) {
             it.due = match is_calm && it.is_current() && !it.health.is_resting(now) {

@@ -281,10 +281,12 @@ impl<C: Caller> Gateway<C> {
     fn tick(&mut self, now: Instant) {
         self.next_tick = now + TICK;
         self.replicas.judge(now);
+        let next_block =
+            |it: &Chain| it.tip_came + Duration::from_millis(it.tip().interval_ms.into());
         let is_busy = self.jobs.has_any()
             || self.out.reads.len() > 0
             || self.fitness.unfit().is_some()
-            || (self.chain.as_ref()).is_none_or(|it| it.overdue(now) > TICK / 2);
+            || (self.chain.as_ref()).is_none_or(|it| now > next_block(it) + TICK / 2);
         self.replicas.set_busy(now, is_busy);
         if let Some(chain) = &mut self.chain {
             chain.compare(now, &self.replicas);
