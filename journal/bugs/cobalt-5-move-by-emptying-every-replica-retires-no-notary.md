@@ -39,6 +39,8 @@ Upgrading only from 0.6.0 ends the case with 0.5.0, since 0.6.0 has written its 
 
 **Cost.** An empty replica beside a bare mount point stays out, where it used to join on its peers' word. It then counts as down. The first form of the test found that: restarted together with it, the other two waited for it.
 
+**A wrong guess.** At first any place without a note kept an empty disk out. `after_a_recorded_loss_one_replica_can_be_wiped_while_the_others_restart` then failed. By reading, its network is killed before any replica has left a note, so the empty one waited for a note and the others waited for it. A founded place without notes now counts only if a peer names another.
+
 **Test.** `an_emptied_replica_stays_out_until_its_new_notary_names_the_former`.
 
 **What is still open,** by reading. A forced resume from backups at an empty place looks like a drill, which must retire nothing. And a place that cannot be reached keeps nobody out.

@@ -135,6 +135,7 @@ fn conditions() -> Conditions {
         loss: pick(&[0.0, 0.005, 0.05]),
         duplication: pick(&[0.0, 0.05, 0.2]),
         disk_stalls: pick(&[0.0, 0.02, 0.2]),
+        slow_disks_ms: 0,
     }
 }
 
