@@ -115,7 +115,8 @@ pub async fn replace_silent_leaders(node: Arc<Node>) -> anyhow::Result<()> {
 fn look(node: &Node, is_check: bool) -> Option<(Vote, Duration)> {
     let mut member = node.member.lock();
     let vote = node.log.state.get().vote;
-    if vote.leader().is_none_or(|it| it == node.config.index) {
+    // A leader sends its next heartbeat once the last is answered, which may wait for this disk.
+    if vote.leader().is_none_or(|it| it == node.config.index) || node.log.write_time() > HICCUP {
         member.suspicion.handle_heard(Instant::now());
     } else if is_check {
         member.suspicion.silence.check(CHECK_EVERY);

@@ -344,7 +344,7 @@ fn a_new_certificate_pays_the_former_collector_in_version_1_too() {
 
 #[test]
 fn a_new_certificate_sweeps_all_to_its_own_collector_as_release_5_builds_it() {
-    let mut shop = Shop::with_base_fee();
+    let mut shop = Shop::ruled_under_tiers();
     let [former, next] = [0, 1].map(|it| Some(shop.fee_for(COLLECTORS[it], 1000)));
     shop.set_base_fee(former);
     assert_eq!(shop.sweeps_of_claim(50), [0; 3]);
