@@ -8,8 +8,11 @@
 
 **Options, none built.** `set-store` could refuse another server until the upgrade is finished. That misses settings that are edited by hand or by Helm, and would trap a network whose store dies during its upgrade. It could instead write the former server into the replicas' settings, which 0.5.0 would have to read on the way back. There was no time to build and test either.
 
-**Fix.** Servers now upgrade only from 0.6.0, which records the server at its first start. So a record without one shows that a step was left out, and the replica refuses to start on it and names that step. A restored backup still opens, since it retires no notary anyway. Data of 0.5.0 whose notary is a folder opens as before.
+**Fix.** Servers now upgrade only from 0.6.0, which records the server at its first start, so no rolling upgrade meets such a record. If a replica does, it no longer guesses. It asks for the setting `former_endpoint`, and then knows the former place and retires it as in any move. A restored backup needs no setting, since it retires no notary that its record names.
 
-An alarm was the other choice. But the replica cannot name the place to retire, so only the operator could end it, and payments would be open to the rollback meanwhile.
+| Considered | Why not |
+|---|---|
+| Refusing the data until 0.6.0 has run on it, which was built first | Whatever a release has stored must open with no older program |
+| Serving with an alarm | The replica cannot name the place to retire, and payments would be open to the rollback meanwhile |
 
-**Test.** `data_of_release_5_is_refused_if_its_notary_may_have_been_on_another_server`. The script needed a move straight from 0.5.0, and is deleted.
+**Test.** `data_of_release_5_opens_once_its_notarys_server_is_named_and_retires_that`. The script needed a move straight from 0.5.0, and is deleted.

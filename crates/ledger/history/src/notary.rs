@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tally_node::NodeFolder;
 use tally_recovery::{Notary, Objects};
 
@@ -22,6 +22,7 @@ pub struct NotaryStore {
     store: Arc<Store>,
     /// As the settings would give it. A bucket's has its endpoint too.
     pub location: String,
+    former_endpoint: Option<String>,
     /// The replicas are on several machines and share no store, so each has only a folder of its own.
     pub is_own: bool,
     /// The same, in a network that holds money.
@@ -53,6 +54,7 @@ impl NotaryStore {
                 true => format!("{location}{AT}{endpoint}"),
                 false => location.to_owned(),
             },
+            former_endpoint: settings.former_endpoint.clone(),
             is_own: common.is_none(),
             is_makeshift: common.is_none() && !folder.genesis().parameters().allow_timer_proofs,
         }))
@@ -68,9 +70,19 @@ impl NotaryStore {
         Self::open(folder, &settings, None)
     }
 
-    /// Whether `recorded` is this bucket as release 0.5.0 wrote it, without its endpoint.
-    pub fn was_recorded_as(&self, recorded: &str) -> bool {
-        matches!(split(&self.location), (bucket, Some(_)) if bucket == recorded)
+    /// Release 0.5.0 recorded a bucket without its endpoint. If `recorded` is this one in that form, it
+    /// gives the place that was meant: the operator must say, unless the present one `will_do`.
+    pub fn complete(&self, recorded: &str, will_do: bool) -> Result<Option<String>> {
+        if !matches!(split(&self.location), (bucket, Some(_)) if bucket == recorded) {
+            return Ok(None);
+        }
+        let named = (self.former_endpoint.as_ref()).map(|it| format!("{recorded}{AT}{it}"));
+        let place = named.or_else(|| will_do.then(|| self.location.clone()));
+        place.map(Some).context(
+            "release 0.5.0 last used this data, and did not record on which server its notary was: \
+             set former_endpoint under [settings.store] in node.toml to the endpoint that it had, \
+             or to \"amazon\" if it had none",
+        )
     }
 
     /// For messages.

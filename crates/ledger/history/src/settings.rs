@@ -36,6 +36,8 @@ pub struct Settings {
     pub notary: Option<String>,
     /// For an S3 server other than Amazon's.
     pub endpoint: Option<String>,
+    /// The `endpoint` that release 0.5.0 last had, or `amazon`. Only data that it last used needs this.
+    pub former_endpoint: Option<String>,
     #[default("us-east-1")]
     pub region: String,
     /// How much of the newest blocks stays on the replica's disk.

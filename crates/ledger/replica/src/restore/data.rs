@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tally_files::{RECOVERY, create_folder, is_there, read_unless_damaged, sync_folder};
 use tally_node::files;
 use tally_recovery::{Contents, Found, Origin, Record};
@@ -86,14 +86,11 @@ pub fn examine(
         record.chain = shown.into_iter().fold(record.chain, u64::max);
     }
     let notary = &storage.notary.0;
-    let is_lost = record.origin == Origin::Lost;
-    if let Some(place) = (record.notary.as_mut()).filter(|it| notary.was_recorded_as(it)) {
-        ensure!(
-            is_lost,
-            "release 0.5.0 last used this data, and does not say on which server its notary was: run \
-             release 0.6.0 here first, with the store's settings as they were"
-        );
-        place.clone_from(&notary.location);
+    // A restored disk retires no notary that its record names.
+    if let Some(recorded) = &mut record.notary
+        && let Some(place) = notary.complete(recorded, record.origin == Origin::Lost)?
+    {
+        *recorded = place;
     }
     if stored.unwrap_or_default() != record {
         save(data, &record)?;

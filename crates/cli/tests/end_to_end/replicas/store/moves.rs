@@ -374,19 +374,34 @@ async fn an_emptied_replica_stays_out_until_its_new_notary_names_the_former() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn data_of_release_5_is_refused_if_its_notary_may_have_been_on_another_server() {
-    let bucket = Bucket::start().await;
-    let replicas = replicas_with_store_at(bucket.address).await;
+async fn data_of_release_5_opens_once_its_notarys_server_is_named_and_retires_that() {
+    let (old, new) = (Bucket::start().await, Bucket::start().await);
+    let replicas = replicas_with_store_at(old.address).await;
     replicas.notarize_the_tip().await;
     replicas.restart_all().await;
-    replicas.kill(ALL[0]);
-    let data = replicas.data(ALL[0]);
-    let mut record = tally_replica::read_record(&data).unwrap().unwrap();
-    let place = replicas.notary().0.location;
-    record.notary = Some(place.split(" at ").next().unwrap().to_owned());
-    fs::write(data.join("recovery"), record.encode()).unwrap();
-    replicas.start_node(ALL[0]);
-    replicas.wait_ready(&ALL[..1]).await.unwrap_err();
-    let log = fs::read_to_string(replicas.log_path(ALL[0])).unwrap();
-    assert!(log.contains("release 0.6.0 here first"), "{log}");
+    let first = replicas.notary();
+    let name = |setting: &str, bucket: &Bucket| {
+        let endpoint = format!("http://{}", bucket.address);
+        replicas.edit_store_settings(|it| _ = it.insert(setting.into(), endpoint.clone().into()));
+    };
+    name("endpoint", &new);
+    for replica in ALL {
+        replicas.kill(replica);
+        let data = replicas.data(replica);
+        let mut record = tally_replica::read_record(&data).unwrap().unwrap();
+        record.notary = first.0.location.split(" at ").next().map(str::to_owned);
+        fs::write(data.join("recovery"), record.encode()).unwrap();
+        _ = fs::remove_file(data.join("notaries"));
+        if replica == ALL[0] {
+            replicas.start_node(replica);
+            replicas.wait_ready(&[replica]).await.unwrap_err();
+            let log = fs::read_to_string(replicas.log_path(replica)).unwrap();
+            assert!(log.contains("set former_endpoint"), "{log}");
+            name("former_endpoint", &old);
+        }
+        replicas.start_node(replica);
+        replicas.wait_ready(&ALL).await.unwrap();
+    }
+    replicas.adopt_store().await.success();
+    wait_until_retired(&first).await;
 }
