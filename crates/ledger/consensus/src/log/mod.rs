@@ -114,7 +114,7 @@ pub struct Log {
     /// When each write was queued that is not durable yet.
     queued_at: Arc<Mutex<VecDeque<Instant>>>,
     /// How long each of the last writes took, oldest first.
-    took: Arc<Mutex<[Duration; 3]>>,
+    took: Arc<Mutex<[Option<Duration>; 3]>>,
     halt: Halt,
 }
 
@@ -254,8 +254,8 @@ impl Log {
 
     /// How long a write takes now. One stall that is over does not count.
     pub fn write_time(&self) -> Duration {
-        let usual = self.took.lock().into_iter().min().unwrap_or_default();
-        usual.max(self.disk_delay())
+        let usual = self.took.lock().into_iter().flatten().min();
+        usual.unwrap_or_default().max(self.disk_delay())
     }
 
     pub async fn close(&self) {
@@ -280,7 +280,7 @@ impl Log {
             let last = queued_at.lock().pop_front().map(|at| at.elapsed());
             {
                 let mut took = took.lock();
-                *took = [took[1], took[2], last.unwrap_or_default()];
+                *took = [took[1], took[2], last];
             }
             then(written.inspect_err(|error| {
                 halt.fail(format_args!("cannot write the log: {error}"));

@@ -72,10 +72,16 @@ fn a_killed_leader_is_replaced_within_a_second() {
 
 #[test]
 fn replicas_whose_disks_are_all_slow_replace_their_leader_in_a_few_syncs() {
+    /// The world's own gives up on a proposal after a second.
+    async fn commit(world: &Arc<World>) {
+        while world.propose(world.leader().await).await.unwrap().is_err() {
+            world.wait(10).await;
+        }
+    }
     async fn replace(world: &Arc<World>, leader: ReplicaIndex, sync_ms: u64) {
         world.conditions.lock().slow_disks_ms = sync_ms;
         for _ in 0..3 {
-            world.commit().await;
+            commit(world).await;
         }
         let terms = world.terms_led();
         let began = Instant::now();
@@ -84,12 +90,12 @@ fn replicas_whose_disks_are_all_slow_replace_their_leader_in_a_few_syncs() {
         world
             .until("a new leader", || world.terms_led() > terms)
             .await;
-        world.commit().await;
+        commit(world).await;
         let syncs = began.elapsed().as_millis() as u64 / sync_ms;
         println!("{sync_ms} ms: {syncs} syncs");
         assert!(syncs < 20, "{syncs} syncs of {sync_ms} ms");
         world.wait(20_000).await;
-        world.commit().await;
+        commit(world).await;
         assert_eq!(world.terms_led(), terms + 1);
     }
     for sync_ms in [500, 1200, 2000] {
