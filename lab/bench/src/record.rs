@@ -1,9 +1,6 @@
 //! What the wallets did and were told, and what was seen of the servers meanwhile.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -49,6 +46,8 @@ pub struct Row {
     pub deadline: u64,
     /// When the payer came back from the last drop that hit this payment.
     pub dropped_until: Option<Ms>,
+    /// From and until when a gateway's refusal for overload last told the payer to pause, while in doubt.
+    pub pause: Option<(Ms, Ms)>,
     pub claim_due: Option<Ms>,
     pub claim_dropped: bool,
     pub claim_receipt: Option<Ms>,
@@ -86,6 +85,25 @@ pub struct Belief {
     pub balance: u64,
 }
 
+/// A tap that is sent later than this after its time is late.
+pub const LATE_TAP_MS: Ms = 50;
+
+/// How many pieces of work fell due, and how many of them were late.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, derive_more::Add, BorshSerialize, BorshDeserialize,
+)]
+pub struct Tardiness {
+    pub count: u32,
+    pub late: u32,
+}
+
+impl Tardiness {
+    pub fn note(&mut self, count: u32, late_ms: Ms) {
+        self.count += count;
+        self.late += count * u32::from(late_ms > LATE_TAP_MS);
+    }
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WalletSecond {
     pub refusals: u32,
@@ -94,6 +112,10 @@ pub struct WalletSecond {
     pub reads_failed: u32,
     /// By [`GeneratorPart`].
     pub late_ms: [Ms; 4],
+    /// These go by when the work fell due.
+    pub real_taps: Tardiness,
+    pub bulk_taps: Tardiness,
+    pub chores: Tardiness,
     /// Calls that were handed to a client: submissions, outcomes, accounts, mailboxes and the rest.
     pub calls_asked: [u32; 5],
     /// What the clients sent for them, with every copy and retry.
@@ -151,6 +173,7 @@ pub struct Evidence {
     /// Keys that are not the pool's: phones', and the generator's own.
     pub own_keys: BTreeSet<PublicKey>,
     pub seconds: Vec<WalletSecond>,
+    pub socket_shortages: u32,
 }
 
 impl Evidence {
@@ -170,6 +193,7 @@ impl Evidence {
         self.forger_keys.extend(other.forger_keys);
         self.stale.extend(other.stale);
         self.own_keys.extend(other.own_keys);
+        self.socket_shortages += other.socket_shortages;
         for (second, theirs) in (0..).zip(other.seconds) {
             let ours = self.second(second * 1000);
             ours.refusals += theirs.refusals;
@@ -180,6 +204,9 @@ impl Evidence {
                 std::array::from_fn(|kind| ours.calls_asked[kind] + theirs.calls_asked[kind]);
             ours.calls_sent += theirs.calls_sent;
             ours.handshakes += theirs.handshakes;
+            ours.real_taps = ours.real_taps + theirs.real_taps;
+            ours.bulk_taps = ours.bulk_taps + theirs.bulk_taps;
+            ours.chores = ours.chores + theirs.chores;
             ours.late_ms = std::array::from_fn(|part| ours.late_ms[part].max(theirs.late_ms[part]));
         }
     }
@@ -250,39 +277,58 @@ pub struct Record {
     /// Second 0, in ms since 1970.
     pub start_unix_ms: u64,
     pub gateways: u32,
+    /// How many generators shared the run.
+    pub parts: u32,
+    /// Only a sample of the wallets were left as they are shipped.
+    pub has_bulk: bool,
     /// By `PaymentId`.
-    #[borsh(serialize_with = "write_rows", deserialize_with = "read_rows")]
+    #[borsh(skip)]
     pub rows: Vec<Row>,
+    pub packed_rows: PackedRows,
     pub evidence: Evidence,
     pub servers: Vec<ServerSecond>,
     pub usage: BTreeMap<String, Usage>,
     pub faults: Vec<InflictedFault>,
 }
 
-/// Leaves out the empty ones, which are those of all other parts' wallets.
-fn write_rows(rows: &[Row], out: &mut impl io::Write) -> io::Result<()> {
-    let filled = rows.iter().enumerate().filter(|it| *it.1 != Row::default());
-    BorshSerialize::serialize(&(rows.len(), Vec::from_iter(filled)), out)
-}
-
-fn read_rows(input: &mut impl io::Read) -> io::Result<Vec<Row>> {
-    let (count, filled) = <(usize, Vec<(usize, Row)>)>::deserialize_reader(input)?;
-    let mut rows = vec![Row::default(); count];
-    for (id, row) in filled {
-        *rows.get_mut(id).ok_or(io::ErrorKind::InvalidData)? = row;
-    }
-    Ok(rows)
+/// A part's file leaves out the rows of all other parts' wallets, and so does its record until it is merged.
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct PackedRows {
+    count: usize,
+    filled: Vec<(PaymentId, Row)>,
 }
 
 impl Merge for Record {
+    fn pack(&mut self) {
+        let rows = std::mem::take(&mut self.rows);
+        let count = rows.len();
+        let filled = (0..)
+            .zip(rows)
+            .filter(|it| it.1 != Row::default())
+            .collect();
+        self.packed_rows = PackedRows { count, filled };
+    }
+
+    fn unpack(&mut self) -> Option<()> {
+        let PackedRows { count, filled } = std::mem::take(&mut self.packed_rows);
+        self.rows = vec![Row::default(); count];
+        for (id, row) in filled {
+            let ours = self.rows.get_mut(id as usize)?;
+            match *ours == Row::default() {
+                true => *ours = row,
+                false => ours.merge(row),
+            }
+        }
+        Some(())
+    }
+
     /// Only part 0 has asked the servers.
     fn merge(&mut self, other: Self) {
         if other.servers.iter().any(|it| !it.heights.is_empty()) {
             self.servers = other.servers;
         }
-        for (ours, theirs) in self.rows.iter_mut().zip(other.rows) {
-            ours.merge(theirs);
-        }
+        self.packed_rows.filled.extend(other.packed_rows.filled);
+        self.has_bulk |= other.has_bulk;
         self.evidence.merge(other.evidence);
         for (role, theirs) in other.usage {
             let ours = self.usage.entry(role).or_default();

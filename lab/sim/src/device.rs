@@ -14,6 +14,7 @@ use tally_wallet_machine::{
     Action, CallId, Change, Event, Key, Order, Output, Proving, Saved, Seed, Wallet,
 };
 
+use crate::client::Client;
 use crate::network::{Kind, LinkId, Network, Node};
 use crate::replica::Heard;
 use crate::setting::{FUNDED, Setting, Time, millis, pick};
@@ -30,7 +31,8 @@ const CLOCK_START_MS: u64 = 1_000_000_000;
 pub struct Question {
     pub device: usize,
     gateway: usize,
-    call: CallId,
+    /// `None` for a call that is not its wallet's.
+    call: Option<CallId>,
     pub request: Rc<Request>,
     pub asked_at: Time,
 }
@@ -38,11 +40,16 @@ pub struct Question {
 impl Question {
     /// From a client that is no device, and listens for no answer.
     pub fn stray(now: Time, gateway: usize, call: Call) -> Self {
+        Self::heard(now, gateway, call.at_least(0))
+    }
+
+    /// A real client's, as its gateway knows it.
+    pub fn heard(now: Time, gateway: usize, request: Request) -> Self {
         Self {
             device: usize::MAX,
             gateway,
-            call: 0,
-            request: Rc::new(call.at_least(0)),
+            call: None,
+            request: Rc::new(request),
             asked_at: now,
         }
     }
@@ -74,6 +81,8 @@ pub struct Device {
     pub has_clock_jumped: bool,
     /// The newest block in which it has found a note.
     pub last_found: u64,
+    /// Without it, each call has a link of its own to a gateway, as if on a session that is always open.
+    pub client: Option<Box<Client>>,
     prover: Prover,
     gateway: usize,
     calls: BTreeMap<CallId, LinkId>,
@@ -157,6 +166,7 @@ impl Device {
             is_listening: false,
             has_clock_jumped: false,
             last_found: 0,
+            client: None,
             gateway: account % setting.gateways,
             calls: BTreeMap::new(),
         }
@@ -206,7 +216,11 @@ impl World {
         it.wallet.set_listening(it.is_listening);
         it.calls.clear();
         (std::mem::take(&mut it.open).into_iter())
-            .try_for_each(|order| it.order(&self.setting, order))
+            .try_for_each(|order| it.order(&self.setting, order))?;
+        if it.client.is_some() {
+            self.start_client(index);
+        }
+        Ok(())
     }
 
     /// A new phone, with nothing but the recovery phrase.
@@ -245,7 +259,7 @@ impl World {
                     }
                     self.devices[index].store.apply(change)?;
                 }
-                Output::Send { call, request } => self.ask(index, call, request)?,
+                Output::Send { call, request } => self.ask(index, Some(call), request)?,
                 Output::Prove(job) => {
                     let (Proving::Either(takes) | Proving::Device(takes)) = it.proving else {
                         bail!("a phone that cannot prove was asked to");
@@ -282,10 +296,21 @@ impl World {
         if let Some(at) = wallet.wake_at() {
             self.net.wake(node, self.net.now + at.saturating_sub(clock));
         }
-        Ok(())
+        match self.poll_client(index)? {
+            true => self.poll_device(index),
+            false => Ok(()),
+        }
     }
 
-    fn ask(&mut self, index: usize, call: CallId, request: Request) -> Result<()> {
+    /// Its app shows the balance, without the wallet.
+    pub fn read_own_account(&mut self, index: usize) -> Result<()> {
+        let it = &self.devices[index];
+        let request =
+            Call::Account(it.wallet.account()).at_least(it.store.saved.progress.seen.height);
+        self.ask(index, None, request)
+    }
+
+    fn ask(&mut self, index: usize, call: Option<CallId>, request: Request) -> Result<()> {
         let (it, node) = (&mut self.devices[index], Node::Device(index));
         let is_probe = request == Call::TIP.at_least(0);
         let allows_older = request.min_height < it.store.saved.progress.seen.height;
@@ -293,6 +318,10 @@ impl World {
             is_probe || !allows_older,
             "P3: a call allows an older answer"
         );
+        if let Some(call) = call.filter(|_| it.client.is_some()) {
+            self.send_by_client(index, call, request);
+            return Ok(());
+        }
         let question = Question {
             device: index,
             gateway: it.gateway,
@@ -304,12 +333,12 @@ impl World {
         let gateway = Node::Gateway(to);
         let asked = std::fmt::from_fn(|f| f.pad(&format!("{:?}", question.request.call)));
         (self.net).trace(format_args!(
-            "{node:?} asks {gateway:?}: {call} {asked:.24}"
+            "{node:?} asks {gateway:?}: {call:?} {asked:.24}"
         ));
         let link = self.net.open(node, gateway, SILENCE, move |world| {
             world.reply_arrived(&lost, None)
         });
-        if let Some(earlier) = it.calls.insert(call, link) {
+        if let Some(earlier) = call.and_then(|call| it.calls.insert(call, link)) {
             self.net.hang_up(earlier, node);
         }
         for _ in 0..COPIES * u32::from(self.net.chance(self.net.fault_rates.repeat)) {
@@ -337,7 +366,10 @@ impl World {
     }
 
     pub fn reply_arrived(&mut self, question: &Question, heard: Heard) -> Result<()> {
-        let (index, call) = (question.device, question.call);
+        let (index, Some(call)) = (question.device, question.call) else {
+            self.read_ended(matches!(heard, Some(Ok(_))));
+            return Ok(());
+        };
         let (clock, it) = (self.device_clock(index), &mut self.devices[index]);
         let brief = heard
             .as_ref()
@@ -360,6 +392,7 @@ impl World {
     }
 
     fn event(&mut self, index: usize, event: Event) -> Result<()> {
+        self.crowd_sees(index, &event);
         let (it, node, net) = (&mut self.devices[index], Node::Device(index), &mut self.net);
         let holder = (index, it.memory);
         match event {

@@ -10,8 +10,10 @@ use tally_timing::{HICCUP, STALL};
 use tally_wallet_machine::Proving;
 
 use crate::business::Business;
+use crate::crowd::Crowd;
 use crate::device::Device;
 use crate::disk::Disk;
+use crate::door::Door;
 use crate::gateway::Gateway;
 use crate::log::{Log, Member};
 use crate::network::{Act, FaultRates, Network, Node};
@@ -67,12 +69,15 @@ pub struct World {
     pub mirrors: Vec<Mirror>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
+    /// By gateway.
+    pub doors: BTreeMap<usize, Door>,
     pub dispatchers: Vec<Dispatcher>,
     pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
     pub rosters: Rosters,
     pub rogue: Rogue,
     pub business: Option<Business>,
+    pub crowd: Option<Crowd>,
     pub repairs: Vec<(Time, Box<dyn Act>)>,
 }
 
@@ -87,6 +92,21 @@ pub fn run_with_mirrors(seed: u64, mirrors: usize, print_trace: bool) -> Result<
     let setting = Setting::draw(&mut net.rng, 0, &[])?;
     let mut world = World::new(net, setting)?;
     world.add_mirrors(mirrors)?;
+    weather_a_storm(world)
+}
+
+/// The same, with phones that run the real client, and gateways that take its datagrams.
+pub fn run_with_real_clients(seed: u64, print_trace: bool) -> Result<Summary> {
+    let mut net = Network::new(seed, print_trace);
+    let setting = Setting::draw(&mut net.rng, 0, &[])?;
+    let mut world = World::new(net, setting.for_real_clients())?;
+    for index in 0..world.devices.len() {
+        world.start_client(index);
+    }
+    weather_a_storm(world)
+}
+
+fn weather_a_storm(mut world: World) -> Result<Summary> {
     let outcome = (world.run_until(WARM_UP))
         .and_then(|()| world.pay_while_one_limps(World::limp))
         .and_then(|()| world.storm(World::act))
@@ -147,6 +167,8 @@ impl World {
             rogue: Rogue::new(&setting),
             rosters: Rosters::default(),
             business: None,
+            crowd: None,
+            doors: BTreeMap::new(),
             log: Log::default(),
             repairs: Vec::new(),
             mirrors: Vec::new(),
@@ -376,7 +398,10 @@ impl World {
     pub fn start(&mut self, node: Node) -> Result<()> {
         match node {
             Node::Device(index) => self.start_device(index)?,
-            Node::Gateway(index) => self.start_gateway(index),
+            Node::Gateway(index) => {
+                self.start_gateway(index);
+                self.open_door(index);
+            }
             Node::Dispatcher(index) => self.start_dispatcher(index),
             Node::Prover(index) => self.start_prover(index),
             Node::Replica(index) => self.start_replica(index),
@@ -389,7 +414,10 @@ impl World {
     pub fn poll(&mut self, node: Node) -> Result<()> {
         match node {
             Node::Device(index) => self.poll_device(index)?,
-            Node::Gateway(index) => self.poll_gateway(index)?,
+            Node::Gateway(index) => {
+                self.poll_gateway(index)?;
+                self.poll_door(index);
+            }
             Node::Dispatcher(index) => self.poll_dispatcher(index),
             Node::Prover(index) => self.poll_prover(index),
             Node::Replica(index) => self.poll_replica(index)?,

@@ -26,9 +26,12 @@ use crate::{
     checkpoint::{CheckpointStore, Schedule},
     chores::Chores,
     driver::Driver,
+    egress::Paced,
+    feed::{cutter, service::Feeds},
     foreign, history,
     intake::Intake,
     links::{self, Links},
+    machine::Replica,
     mirror::source::{self, VotersOnly},
     offers::Offers,
     peers,
@@ -36,8 +39,9 @@ use crate::{
     reads::Reads,
     register::Registrar,
     restore::{self, Joined, Restore, StartOver},
+    rules::Purpose,
     salvage::SetAside,
-    service::{self, Service, Voter},
+    service::{self, Service},
     storage::{self, LogFault, Storage},
 };
 
@@ -166,12 +170,17 @@ async fn start(
         verifier: verifier.clone(),
         driver: driver.clone(),
     };
-    let chartered = folder.clone();
+    let (chartered, egress) = (folder.clone(), driver.egress.clone());
+    let pace = move |bytes| {
+        let egress = egress.clone();
+        async move { egress.take_turn(Purpose::Blocks, bytes).await }.boxed()
+    };
     let config = Config {
         present_members: Arc::new(move || links::members(&chartered)),
         retained_bytes: settings.retained_log_bytes,
         stash: driver.stash.clone(),
         floor,
+        pace: Some(Arc::new(pace)),
         ..Config::new(index, links::members(folder), storage.log_dir)
     };
     let dialer = new_links();
@@ -242,6 +251,10 @@ async fn start(
         folder.tls.clone(),
         new_terms,
     );
+    stages.thread("cut", move || {
+        cutter::run(&work.cuts);
+        Ok(())
+    });
     stages.thread("publish", move || publisher.run(&work.events));
     let (stop, stopped) = (stages.stop.clone(), driver.clone());
     tokio::spawn(async move {
@@ -249,6 +262,7 @@ async fn start(
         stopped.store.get().inspect(|store| store.close());
         _ = stopped.steps.send(Step::Stop);
         _ = stopped.events.send(Event::Stop);
+        stopped.cutter.tell(cutter::Input::Stop);
     });
     let (tip, synced, log) = (driver.tip.subscribe(), archive.clone(), consensus.clone());
     stages.thread("checkpoint", move || {
@@ -256,7 +270,9 @@ async fn start(
         Ok(synced.sync()?)
     });
 
+    let asked = driver.clone();
     let backfill = Backfill {
+        leader: Box::new(move || asked.ask(Replica::leader)),
         verifier: verifier.clone(),
         archive: archive.clone(),
         serving: driver.serving.clone(),
@@ -301,21 +317,26 @@ async fn start(
     for first in amendments::read(&folder.path().join(amendments::OPENING))? {
         stages.task(registrar.clone().open(first));
     }
-    let service = Service {
-        serving: driver.serving.clone(),
-        voter: Some(Voter {
-            offers,
-            registrar: registrar.clone(),
-            restore: restore.clone(),
-        }),
+    let feeds = Feeds {
+        driver: driver.clone(),
+        restore: restore.clone(),
     };
+    let service = Service {
+        offers,
+        registrar: registrar.clone(),
+        feeds: feeds.clone(),
+    };
+    let egress = driver.egress.clone();
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(
-            VotersOnly(consensus.service()),
+            Paced(VotersOnly(consensus.service()), egress.clone()),
             &[Role::Replica, Role::Mirror],
         )
         .service(
-            source::server(archive.clone(), driver.clone()),
+            Paced(
+                source::server(archive.clone(), driver.clone()),
+                egress.clone(),
+            ),
             &[Role::Mirror],
         )
         .service(
@@ -323,10 +344,14 @@ async fn start(
             authority::CALLERS,
         )
         .service(
-            peers::server(archive, driver),
+            Paced(peers::server(archive, driver), egress.clone()),
             &[Role::Replica, Role::Mirror],
         )
-        .service(service.into_server(), service::CALLERS)
+        .service(
+            Paced(service.into_server(), egress.clone()),
+            service::CALLERS,
+        )
+        .service(feeds.into_server(), service::CLIENTS)
         .service(restore.service(), restore::CALLERS)
         .service(restore.witness_service(), restore::WITNESSES)
         .service(roster.service(), tally_node::roster::CALLERS)

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::message::JUDGING;
 use super::station::{Job, Station};
 use super::{Act, Delivery, Kind, LinkId, Network, Node};
 
@@ -74,20 +75,30 @@ fn line(stage: Stage, from: Node, to: Node, purpose: Kind) -> Line {
 }
 
 impl Network {
+    /// Work that already waits keeps its length.
     pub fn set_capacity(&mut self, node: Node, capacity: Capacity) {
         let buffers = [capacity.link_buffer, capacity.link_buffer, Duration::ZERO];
-        let hardware = Hardware {
+        let it = self.hardware.entry(node).or_insert_with(|| Hardware {
             capacity,
             stations: buffers.map(|buffer| Station::new(SLICE, buffer)),
             sent_bytes: BTreeMap::new(),
             datagrams: 0,
             dropped: 0,
-        };
-        self.hardware.insert(node, hardware);
+        });
+        it.capacity = capacity;
+        (it.stations.iter_mut().zip(buffers)).for_each(|(it, buffer)| it.buffer = buffer);
     }
 
     pub fn has_capacity(&self, node: Node) -> bool {
         self.hardware.contains_key(&node)
+    }
+
+    pub fn has_unread_datagrams(&self, node: Node) -> bool {
+        let cores = self
+            .hardware
+            .get(&node)
+            .map(|it| &it.stations[Stage::Cores as usize]);
+        cores.is_some_and(|it| it.bytes_in((None, Kind::Datagram)) > 0)
     }
 
     /// Whether a stream's writer may go on.
@@ -124,6 +135,14 @@ impl Network {
         };
         it.stations[Stage::Cores as usize].push((None, Kind::Local), job);
         self.serve(node, Stage::Cores);
+    }
+
+    /// Has a ledger judge so many transactions. That takes `otherwise` where the cores are not counted.
+    pub fn judge(&mut self, node: Node, count: usize, otherwise: Duration, act: impl Act) {
+        match self.has_capacity(node) {
+            true => self.work(node, JUDGING * (count * self.scale) as u32, act),
+            false => self.after(node, otherwise, act),
+        }
     }
 
     /// Gives the message back if it need not wait for that stage.

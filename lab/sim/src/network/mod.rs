@@ -35,7 +35,7 @@ pub enum Node {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FaultRates {
-    /// The chance that a connection breaks in a tenth of a second.
+    /// The chance that a connection breaks in a tenth of a second, and that a datagram is lost.
     loss: f64,
     /// The chance that a phone's call arrives several times.
     pub repeat: f64,
@@ -64,6 +64,8 @@ pub struct Machine {
     life: u32,
     pub is_down: bool,
     pub is_paused: bool,
+    /// A phone's time to any gateway. With none, each message draws its own.
+    pub distance: Option<Duration>,
     pub link_delay: Duration,
     pub disk_delay: Duration,
     /// How far its date is ahead.
@@ -125,6 +127,8 @@ pub struct Network {
     agenda: BTreeMap<(Time, u64), Delivery>,
     /// What waits for a pause or a cut to end.
     held: BTreeMap<(Time, u64), Delivery>,
+    /// Each link and end that something is held for.
+    held_up: BTreeSet<(LinkId, Node)>,
     serial: u64,
     trace: DefaultHasher,
     print_trace: bool,
@@ -146,6 +150,7 @@ impl Network {
             links: BTreeMap::new(),
             agenda: BTreeMap::new(),
             held: BTreeMap::new(),
+            held_up: BTreeSet::new(),
             serial: 0,
             trace: DefaultHasher::new(),
             print_trace,
@@ -199,7 +204,8 @@ impl Network {
 
     /// A message on no link, which may be lost or overtaken.
     pub fn post(&mut self, from: Node, to: Node, message: Message, act: impl Act) {
-        if !self.cuts.contains(&(from, to)) {
+        let is_lost = message.kind == Kind::Datagram && self.chance(self.fault_rates.loss);
+        if !is_lost && !self.cuts.contains(&(from, to)) {
             self.depart([from, to], None, message, Box::new(act));
         }
     }
@@ -271,6 +277,11 @@ impl Network {
         }
     }
 
+    /// Ends a link at both ends at once, with all that is on its way. Neither is told.
+    pub fn forget(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
     /// The other end, while `node`'s is open.
     pub fn peer(&mut self, link: LinkId, node: Node) -> Option<Node> {
         let [own, other] = self.ends(link, node)?;
@@ -294,6 +305,7 @@ impl Network {
     /// Breaks the links that have been silent for too long, and some others. What was held is tried again.
     pub fn tick(&mut self) {
         self.agenda.append(&mut self.held);
+        self.held_up.clear();
         for (id, mut link) in std::mem::take(&mut self.links) {
             let [a, b] = &link.ends;
             let is_alive = |end: &End| end.life == self.machines[&end.node].life;
@@ -328,9 +340,10 @@ impl Network {
             if machine.is_down || machine.life != delivery.life || is_closed {
                 continue;
             }
-            let is_behind = |held: &Delivery| link.is_some() && (held.link, held.to) == (link, to);
+            let is_behind = link.is_some_and(|link| self.held_up.contains(&(link, to)));
             let is_cut = link.is_some() && self.cuts.contains(&(from, to));
-            if machine.is_paused || is_cut || self.held.values().any(is_behind) {
+            if machine.is_paused || is_cut || is_behind {
+                self.held_up.extend(link.map(|link| (link, to)));
                 self.held.insert(key, delivery);
                 continue;
             }
@@ -396,6 +409,9 @@ impl Network {
         let FaultRates {
             stray, jitter_ms, ..
         } = self.fault_rates;
+        if let Some(distance) = self.machines[&from.min(to)].distance {
+            return distance;
+        }
         let range = match from.min(to) {
             Node::Device(_) if self.chance(stray) => 25..25_000,
             Node::Device(_) => 25..100 + jitter_ms,

@@ -9,25 +9,23 @@ use std::time::{Duration, Instant};
 use tally_api::{Answer, Cause, Refusal, ReplyBody, Response, pb};
 use tally_pool_link::Event;
 use tally_proof::Batcher;
-use tally_protocol::{Intent, Keyring, PublicKey, SealingKey};
+use tally_protocol::{AccountId, Intent, Keyring, PublicKey, SealingKey};
 
 use self::intake::Intake;
 use crate::{
     Caller, Client, Config, Figures, JournalWrite, Output, ReadId, ReadKind, RosterAnswer,
     StreamId, Unfit, Verdicts,
+    accounts::key_of,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{
-        BACKLOG, LATE_LOG, LATE_PROBE, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE,
-        TICK,
-    },
+    limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
     placed::Placed,
-    reads::{Pressure, too_many_reads},
+    reads::too_many_reads,
     replicas::Replicas,
 };
 
@@ -219,7 +217,7 @@ impl<C: Caller> Gateway<C> {
         (self.jobs).journal_written(self.chain.as_ref(), &mut self.out);
     }
 
-    /// Part of a block has arrived.
+    /// Part of a slice has arrived.
     pub fn handle_feed_bytes(&mut self, now: Instant, stream: StreamId) {
         self.feed.bytes_came(now, stream);
     }
@@ -231,7 +229,7 @@ impl<C: Caller> Gateway<C> {
     /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
     pub fn handle_stream_ended(&mut self, now: Instant, stream: StreamId, leader: Option<u32>) {
         self.out.now = now;
-        self.feed.stream_ended(now, stream);
+        self.feed.stream_ended(stream, &mut self.out);
         self.offers.stream_ended(now, stream, leader);
         self.steer();
     }
@@ -252,6 +250,7 @@ impl<C: Caller> Gateway<C> {
             self.offers.next_opening(),
             (self.offers.more_spare_at(self.out.now)).filter(|_| self.jobs.holds_large()),
             self.next_take_up,
+            self.out.watches.next_interest(),
         ];
         others
             .into_iter()
@@ -282,6 +281,11 @@ impl<C: Caller> Gateway<C> {
     fn tick(&mut self, now: Instant) {
         self.next_tick = now + TICK;
         self.replicas.judge(now);
+        let is_busy = self.jobs.has_any()
+            || self.out.reads.len() > 0
+            || self.fitness.unfit().is_some()
+            || (self.chain.as_ref()).is_none_or(|it| it.overdue(now) > TICK / 2);
+        self.replicas.set_busy(now, is_busy);
         if let Some(chain) = &mut self.chain {
             chain.compare(now, &self.replicas);
         }
@@ -297,16 +301,18 @@ impl<C: Caller> Gateway<C> {
             (self.listeners).refuse_some(&mut self.out, &refusal, LISTENERS_MOVED);
         }
         self.steer();
+        self.sort_waiting_calls();
         self.intake.tick(now, self.out.reads.is_outage());
         if self.intake.is_behind(now) {
             self.out.backlog.prolong(now);
         }
         self.out.tick();
-        self.out.reads.feel(self.pressure(now));
-        let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
         self.jobs.peers.stand(now, self.fitness.standing(now));
-        self.jobs.peers.tick(now, &self.keyring.network(), accounts);
+        (self.jobs.peers).tick(now, &self.keyring.network(), |account, time| {
+            self.out.watches.accounts.keep(now, *account, time);
+            self.chain.as_ref()?.accounts.get(account)
+        });
         self.out.reads.take_back(now);
         self.end_waiting_reads(now);
         if let Some(chain) = &self.chain {
@@ -319,6 +325,7 @@ impl<C: Caller> Gateway<C> {
             self.jobs.advance(chain, &mut self.out);
         }
         self.listeners.tick(self.chain.as_ref(), &mut self.out);
+        self.out.watches.tick(now, self.chain.as_mut());
     }
 
     /// A caller that is sent away tries every other gateway, so that is done only if one may do better.
@@ -359,21 +366,15 @@ impl<C: Caller> Gateway<C> {
         }
     }
 
-    fn pressure(&self, now: Instant) -> Pressure {
-        let blocks = (self.chain.as_ref()).map_or(Duration::ZERO, |it| it.overdue(now) + it.lag);
-        Pressure {
-            log_is_late: blocks.max(self.jobs.admission.unstored_for(now)) >= LATE_LOG
-                || self.replicas.any_is_behind(),
-            probes_are_late: self.replicas.most_delay() >= LATE_PROBE,
-        }
-    }
-
     pub fn poll_output(&mut self, now: Instant) -> Option<Output<C>> {
         self.out.now = now;
         if let Some(output) = self.out.outputs.pop_front() {
             return Some(output);
         }
         self.run_lanes();
+        if let Some(interest) = self.out.watches.poll(now) {
+            return Some(Output::Interest(interest));
+        }
         if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
             && let room = [room, self.offers.spare_room(now)]
             && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)
@@ -415,6 +416,11 @@ impl<C: Caller> Gateway<C> {
         self.jobs.holding(&intent).is_some() || self.jobs.peers.keep(&intent)
     }
 
+    /// The account's nonce at the tip, while it is watched.
+    pub fn nonce_of(&self, account: &AccountId) -> Option<u64> {
+        Some(self.chain.as_ref()?.accounts.get(&key_of(account))?.nonce)
+    }
+
     fn is_full(&self, now: Instant) -> bool {
         self.jobs.admission.has_window()
             || self.intake.sheds_jobs()
@@ -431,7 +437,6 @@ impl<C: Caller> Gateway<C> {
     }
 
     pub fn figures(&self, now: Instant) -> Figures {
-        let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         Figures {
             height: self.chain.as_ref().map(Chain::height),
             unfit: self.fitness.unfit(),
@@ -440,8 +445,8 @@ impl<C: Caller> Gateway<C> {
             obstacle: self.jobs.lasting_obstacle(self.chain.as_ref(), now),
             listeners: self.listeners.len(),
             reads: self.out.reads.len(),
-            accounts: accounts.map_or(0, |it| it.len()),
-            accounts_loaded: accounts.is_some_and(|it| it.is_whole()),
+            accounts: self.out.watches.accounts.len(),
+            mailboxes: self.out.watches.tags.len(),
             usable_replicas: self.replicas.usable().len(),
             feed_from: self.feed.source(),
             offers_to: self.offers.target(),
@@ -471,8 +476,8 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn steer(&mut self) {
-        let notes = self.listeners.need_notes(self.out.now);
-        (self.feed).steer(self.chain.as_ref(), &self.replicas, notes, &mut self.out);
+        let height = self.chain.as_ref().map(Chain::height);
+        self.feed.steer(height, &self.replicas, &mut self.out);
         self.offers.steer(&self.replicas, &mut self.out);
     }
 

@@ -281,3 +281,26 @@ fn a_leader_whose_link_drops_large_packets_hands_over_and_is_named() {
     let everywhere = |now, _, _| ailing(Delay::LargePackets, now);
     assert_eq!(run(5, 40_000, everywhere), (vec![], vec![]));
 }
+
+#[test]
+fn a_leader_whose_link_is_late_hands_over_only_once_it_has_nothing_left_to_shed() {
+    let mut leader = Slowness::new(0, 3);
+    let well = PeerReport {
+        is_serving: true,
+        ..PeerReport::default()
+    };
+    let mut first_hand_over = None;
+    for now in (0..3000).step_by(25) {
+        for peer in [1, 2] {
+            // The first round trip takes 25 ms, and each later one 200.
+            if now % 200 == 25 {
+                leader.handle_answer(ms(now), peer, well);
+            }
+            leader.handle_asked(ms(now), peer);
+        }
+        leader.handle_load(now < 2000);
+        leader.handle_look(ms(now), ms(0), ms(0), true);
+        first_hand_over = first_hand_over.or(leader.poll_successor(ms(now)).map(|_| now));
+    }
+    assert_eq!((first_hand_over, leader.lateness()), (Some(2000), ms(175)));
+}

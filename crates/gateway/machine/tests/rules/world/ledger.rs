@@ -1,20 +1,24 @@
 //! A ledger in memory that judges as the real one does, with real headers and paths.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use tally_api::{
-    AccountAnswer, AccountRow, Answer, BlockPathAnswer, BlockSummary, Call, LedgerNote, NotesPage,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
+
+use tally_api::{AccountAnswer, AccountRow, Answer, BlockPathAnswer, Call, LedgerNote, NotesPage};
 use tally_protocol::{
     AccountId, AccountLeaf, AccountProof, Batch, BlockPath, Hash, Header, Intent, ListTree,
     NeverReason, NotePath, Nullifier, Outcome, PublicKey, Receipt, Reference, Rejection,
-    SignedHeader,
+    Requirements, SignedHeader, Tag, encode,
     sparse::{self, SparseProof, Value},
     testing::TestNetwork,
 };
+use tally_watch::{AccountKey, Contents, RegisterNews};
 
 pub struct Block {
-    pub summary: BlockSummary,
+    pub signed: SignedHeader,
+    hash: Hash,
+    pub whole: Arc<tally_watch::Block>,
     pub intents: Vec<Intent>,
 }
 
@@ -62,7 +66,7 @@ impl Ledger {
     }
 
     pub fn signed(&self, height: u64) -> &SignedHeader {
-        &self.blocks[height as usize].summary.header
+        &self.blocks[height as usize].signed
     }
 
     pub fn store(&mut self, batch: &Batch) {
@@ -74,11 +78,6 @@ impl Ledger {
             ));
             self.logged += 1;
         }
-    }
-
-    pub fn rows(&self) -> Vec<AccountRow> {
-        let row = |(id, leaf): (_, &AccountLeaf)| AccountRow::new(id, leaf.nonce, &leaf.commitment);
-        self.accounts.iter().map(row).collect()
     }
 
     pub fn height_of(&self, intent: &Intent) -> Option<u64> {
@@ -127,7 +126,7 @@ impl Ledger {
                 intents.push(intent);
                 continue;
             };
-            rejected.push((intent.id(), why));
+            rejected.push((row_of(&intent).account, intent.id(), why));
         }
         let notes = note_tree(&intents);
         let header = Header {
@@ -151,7 +150,7 @@ impl Ledger {
         &mut self,
         header: SignedHeader,
         intents: Vec<Intent>,
-        rejected: Vec<(tally_protocol::IntentId, Rejection)>,
+        rejected: Vec<(AccountKey, tally_protocol::IntentId, Rejection)>,
     ) {
         let mut notes = Vec::new();
         for output in intents.iter().flat_map(Intent::outputs) {
@@ -166,20 +165,32 @@ impl Ledger {
                 .concat(),
             );
         }
-        let row = |it: &Intent| AccountRow::new(&it.account(), it.nonce(), &it.new_commitment());
-        let summary = BlockSummary {
-            requirements: (!self.gateways.is_empty()).then(Default::default),
+        let requirements = (!self.gateways.is_empty()).then(|| encode(&Requirements::default()));
+        let register = RegisterNews {
+            revoked: self.revoked.iter().flat_map(|it| it.0).collect(),
+            requirements: requirements.unwrap_or_default().into(),
             gateways: self.gateways.clone(),
-            header,
-            accepted: transaction_tree(&intents).leaves().to_vec(),
-            rejected,
-            revoked: self.revoked.clone(),
-            leader: None,
-            changes: intents.iter().map(row).collect(),
-            notes: notes.into(),
-            charter: Default::default(),
         };
-        self.blocks.push(Block { summary, intents });
+        let whole = tally_watch::Block {
+            height: header.header.height,
+            header: encode(&header).into(),
+            leader: None,
+            contents: Contents::new(
+                (
+                    transaction_tree(&intents),
+                    intents.iter().map(row_of).collect(),
+                ),
+                (note_tree(&intents), notes.into()),
+                rejected,
+                register,
+            ),
+        };
+        self.blocks.push(Block {
+            hash: header.header.hash(),
+            signed: header,
+            whole: whole.into(),
+            intents,
+        });
     }
 
     fn leaves(&self) -> Vec<([u8; 32], Hash)> {
@@ -188,7 +199,12 @@ impl Ledger {
     }
 
     fn chain_tree(&self, count: u64) -> ListTree {
-        ListTree::new((0..count).map(|it| self.signed(it).header.hash()).collect())
+        ListTree::new(
+            self.blocks[..count as usize]
+                .iter()
+                .map(|it| it.hash)
+                .collect(),
+        )
     }
 
     fn path(&self, block: u64) -> BlockPath {
@@ -199,6 +215,24 @@ impl Ledger {
                 false => self.chain_tree(self.height()).path(block as usize),
             },
         }
+    }
+
+    /// All of a mailbox's.
+    pub fn notes(&self, tag: Tag) -> impl Iterator<Item = LedgerNote> {
+        self.blocks.iter().flat_map(move |block| {
+            let outputs = block.intents.iter().flat_map(Intent::outputs).zip(0..);
+            let own = outputs.filter(move |(output, _)| output.tag == tag);
+            own.map(move |(output, index)| LedgerNote {
+                commitment: output.commitment,
+                tag,
+                sealed: output.sealed.to_vec().into(),
+                path: NotePath {
+                    height: block.whole.height,
+                    index,
+                    path: block.whole.contents.note_tree.path(index as usize),
+                },
+            })
+        })
     }
 
     pub fn answer(&self, call: &Call) -> Answer {
@@ -226,32 +260,14 @@ impl Ledger {
                 limit,
                 ..
             } => {
-                let (mut notes, mut blocks, mut left_out) = (Vec::new(), Vec::new(), None);
-                for (block, height) in self.blocks.iter().zip(0..) {
-                    let (first, had) = (block.summary.header.header.first_position, notes.len());
-                    for (output, index) in
-                        block.intents.iter().flat_map(Intent::outputs).zip(0u32..)
-                    {
-                        let position = first + u64::from(index);
-                        if output.tag != *tag || position < *from_position {
-                        } else if notes.len() == *limit as usize {
-                            left_out.get_or_insert(position);
-                        } else {
-                            let path = note_tree(&block.intents).path(index as usize);
-                            notes.push(LedgerNote {
-                                commitment: output.commitment,
-                                tag: *tag,
-                                sealed: output.sealed.to_vec().into(),
-                                path: NotePath {
-                                    height,
-                                    index,
-                                    path,
-                                },
-                            });
-                        }
-                    }
-                    blocks.extend((notes.len() > had).then(|| self.path(height)));
-                }
+                let position = |it: &LedgerNote| {
+                    self.signed(it.path.height).header.first_position + u64::from(it.path.index)
+                };
+                let mut rest = self.notes(*tag).filter(|it| position(it) >= *from_position);
+                let notes = Vec::from_iter(rest.by_ref().take(*limit as usize));
+                let by_block = notes.chunk_by(|a, b| a.path.height == b.path.height);
+                let blocks = by_block.map(|it| self.path(it[0].path.height)).collect();
+                let left_out = rest.next().as_ref().map(position);
                 let next_position =
                     left_out.unwrap_or(tip.header.next_position().max(*from_position));
                 Answer::Notes(NotesPage {
@@ -307,6 +323,10 @@ impl Ledger {
         };
         Outcome::Never { reason, tip }
     }
+}
+
+fn row_of(intent: &Intent) -> AccountRow {
+    AccountRow::new(&intent.account(), intent.nonce(), &intent.new_commitment())
 }
 
 fn transaction_tree(intents: &[Intent]) -> ListTree {
