@@ -126,7 +126,7 @@ A pair had eight connections, and each found a silent loss by itself. The probes
 
 | Change | For each pair, packets a second |
 |---|---|
-| Probes go every 0.7 s while the gateway has no job and no read, is fit, has its blocks on time and adds under 25 ms. A replica that is behind or resting is probed as before | 27 to 4 |
+| Probes go every 0.7 s while the gateway has no job and no read, is fit, hears its peers, has its blocks on time, has seen no spike lately and adds under 25 ms. A replica that is behind or resting is probed as before | 27 to 4 |
 | The connections that wait for a failover are `WarmChannel`s: one call in 5 s, and no quick ping. Opening a stream tries the connection, and replaces it after 1.25 s of silence | About 11 to 1, for each of two |
 | A witness's connection is pinged every 6 s. So is any idle connection by its server, which now drops a silent one after 14 s in place of 4 | About 9 to 1 |
 | An idle stream of offers reports every 0.4 s while it has no wait and no delay to report | Not counted apart |
@@ -135,6 +135,7 @@ The figures before are from the periods, and those after are counted. **A gatewa
 
 I first wanted a connection to be pinged only while it has an open stream. hyper can do that, but our watchdog beneath TLS sees only bytes, and cannot tell a write that is owed an answer from a pong.
 My first calm probes became due in the past when a gateway turned busy. That failed 260 of the gateway's tests, which forbid a timer that is already due.
+Two more tests showed doubts that I had left out: an idle gateway was too slow to find its link lossy, and to learn the ledger's height after it lost a peer. Both were mended after the count above.
 
 ## One tracker of health
 

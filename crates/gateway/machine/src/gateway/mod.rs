@@ -286,6 +286,7 @@ impl<C: Caller> Gateway<C> {
         let is_busy = self.jobs.has_any()
             || self.out.reads.len() > 0
             || self.fitness.unfit().is_some()
+            || !self.jobs.peers.are_all_heard()
             || (self.chain.as_ref()).is_none_or(|it| now > next_block(it) + TICK / 2);
         self.replicas.set_busy(now, is_busy);
         if let Some(chain) = &mut self.chain {

@@ -87,7 +87,7 @@ mod tests {
         for us in (0..BLOCKS * BLOCK_US).step_by(100) {
             let now = start + Duration::from_micros(us);
             // One comes with each close, and others as batches are stored.
-            if us % BLOCK_US % 31_000 == 0 {
+            if (us % BLOCK_US).is_multiple_of(31_000) {
                 let grant = Grant {
                     open_for_us: (BLOCK_US - us % BLOCK_US) as u32,
                     gateways,
