@@ -39,6 +39,14 @@ cargo test --release -p tally-watch --test slices -- --ignored --nocapture
 So three times the gateways cost 14% more bytes, which is the proofs of shorter runs of neighbours. The limit is about 4 ms: 33,000 look-ups and 60,000 scattered hashes, at 40 ns for each miss of the cache.
 A network's replicas share that work. We did not find out why the first row is the slowest. It is the first to touch its memory. The look-up of first rows in the ledger is not in these times.
 
+On real processes, with 18 gateways and 500 taps a second, the replicas sent 2.09 MB/s in all where 0.6.0 sent 4.28 (`lab/replica-drills bytes`, one run each, the log included). With 54 gateways the network did not start on our three cores.
+At such a load most of what is left is fixed for each gateway: in the simulation of 54, the answers to their probes took 0.78 MB/s and the slices 0.30.
+
+## The upgrade
+
+`lab/replica-drills upgrade` restarted 3 replicas, 2 gateways, 2 dispatchers, 2 provers and 2 mirrors of 0.6.0 one at a time, under 200 taps a second from wallets of 0.6.0. All 13,987 taps were paid and no read failed, with a p99 of 516 ms.
+So were 4,027 more, from this release's wallets, around `tally upgrade --finish`. The old program cannot audit a chain that has shut it out.
+
 ## A trap in raising the release
 
 A proof names its prover's release, and gateways refuse one below the register's least. Raising that to 7 would have shut out every wallet of 0.6.0 that proves on its own device, though the kernel has not changed.

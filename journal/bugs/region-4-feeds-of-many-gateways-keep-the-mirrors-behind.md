@@ -1,6 +1,6 @@
 # region-4: with many gateways, a flight from the mirrors does not end
 
-**Open. There was no time to try a fix.** A model found it in [a country's load](../country-again.md#the-flight-from-the-mirrors). [crush-2](crush-2-three-seconds-without-mirrors-stop-payments.md)'s window on reads mended it for 8 gateways.
+**[Watches](../replica-watches.md) and [a pace at the replicas](../replica-paces.md#the-flight-from-the-mirrors) mend it in the simulation. The rest of this page is about 0.6.0.** A model found it in [a country's load](../country-again.md#the-flight-from-the-mirrors). [crush-2](crush-2-three-seconds-without-mirrors-stop-payments.md)'s window on reads mended it for 8 gateways.
 
 **How it shows on one machine.** With 32 gateways, 300 taps a second and links of 3.6 MB/s, the mirrors paused for 3 s. The busiest replica's link went from 70% full to 100%, and every tap made 10 to 21 s later had no receipt within 5 s.
 
