@@ -79,7 +79,10 @@ impl Chores {
                 Some(()) = self.running.next() => {}
                 () = sleep_until(driver.due_at().into()) => {
                     let disk_delay = self.consensus.disk_delay();
-                    driver.tell(|machine, now| machine.handle_timeout(now, disk_delay));
+                    driver.tell(|machine, now| {
+                        machine.handle_timeout(now, disk_delay);
+                        driver.egress.steer(|pacer, now| machine.pace(now, pacer));
+                    });
                 }
                 _ = looks.tick() => {
                     let missing = driver.missing(&self.archive);
@@ -126,7 +129,7 @@ impl Chores {
             }
             // The process stays up, to show its alarm and to go on storing the log for the others.
             Output::Diverged => {
-                driver.feed.interrupt();
+                driver.interrupt_feeds();
                 (self.running).push(async move { consensus.hand_over().await }.boxed());
             }
             _ => unreachable!("the driver carries out the rest itself"),

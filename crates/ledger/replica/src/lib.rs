@@ -7,10 +7,11 @@
 //!    every block interval.
 //! 2. `intake` takes committed entries, and checks those that another replica proposed.
 //! 3. `apply` has the ledger judge the block at its close, and signs the header.
-//! 4. `peers` trades signatures. With a majority's, the block goes to the `feed`.
+//! 4. `peers` trades signatures. With a majority's, the block goes to the `feed`, which cuts it for each gateway.
 //! 5. `publish` puts it in the archive and makes it the tip that `reads` answer from, by [`Answers`].
 //!
-//! `checkpoint`, `backfill` and `history` work behind these.
+//! `checkpoint`, `backfill` and `history` work behind these, and `egress` keeps what can wait from
+//! filling the links.
 
 mod apply;
 mod authority;
@@ -20,6 +21,7 @@ mod checkpoint;
 mod chores;
 mod driver;
 mod duty;
+mod egress;
 mod feed;
 mod foreign;
 mod history;
@@ -48,12 +50,11 @@ pub mod wire {
 }
 
 pub use chores::recall_headers;
-pub use feed::{Feed, summarize};
+pub use feed::{Feed, LedgerState, summarize};
 pub use logged::LoggedBlocks;
 pub use machine::Tip;
 pub use reads::{Answers, Failure};
 pub use restore::{BEHIND, StartOver, mark_restored, read_record};
 pub use run::run;
-pub use service::accounts_page;
 pub use settings::Settings;
 pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER, LOG, reading};

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::{
     driver::time_since_boot,
-    feed::Feed,
+    egress::Egress,
     machine::{Permit, Tip},
 };
 
@@ -17,18 +17,18 @@ pub struct Serving {
     /// What reads are answered from.
     pub tip: watch::Sender<Arc<Tip>>,
     pub keyring: Keyring,
-    pub feed: Feed,
+    pub egress: Arc<Egress>,
     permit: RwLock<Permit>,
     /// The time since the boot.
     started: Duration,
 }
 
 impl Serving {
-    pub fn new(tip: Arc<Tip>) -> Arc<Self> {
+    pub fn new(tip: Arc<Tip>, egress: Egress) -> Arc<Self> {
         Arc::new(Self {
             keyring: tip.keyring.clone(),
             tip: watch::Sender::new(tip),
-            feed: Feed::default(),
+            egress: egress.into(),
             permit: RwLock::default(),
             started: time_since_boot(),
         })
