@@ -20,6 +20,9 @@ struct Args {
     /// Play it with no trouble, and this multiple of the limit as its peak.
     #[arg(long, global = true)]
     control: Option<f64>,
+    /// Cold phones repeat and probe as those of 0.6.0 do.
+    #[arg(long, global = true)]
+    old_clients: bool,
     /// Print a row for each second.
     #[arg(long, global = true)]
     seconds: bool,
@@ -47,31 +50,50 @@ enum Name {
     },
 }
 
-fn play_table(seed: u64, scale: usize, deadline: Duration) -> Result<()> {
-    let mut missed = 0;
+/// Each group's rows share a limit.
+fn groups(deadline: Duration) -> Vec<(String, Vec<Scene>)> {
+    let mut groups = Vec::new();
     for &stage in Narrow::value_variants() {
-        for &cold_share in if stage.is_gateway() {
+        let cold_shares = if stage.is_gateway() {
             &[0.1, 0.8][..]
         } else {
             &[0.1]
-        } {
-            let row = |peak| Scene {
-                seed,
-                scale,
-                ..Scene::past_the_limit(stage, peak, cold_share, deadline)
-            };
-            let limit = row(1.0).with_measured_limit()?.limit;
-            for peak in [2.0, 4.0, 10.0] {
-                let report = Scene { limit, ..row(peak) }.play()?;
-                let verdict = report.check().map_or("MISSED", |()| "met");
-                missed += usize::from(verdict != "met");
-                println!(
-                    "{stage:?}, cold {cold_share}, {peak} times: {verdict}: {}",
-                    report.in_a_line()
-                );
+        };
+        for &cold_share in cold_shares {
+            let row = |peak| Scene::past_the_limit(stage, peak, cold_share, deadline);
+            let name = format!("{stage:?}, cold {cold_share}");
+            groups.push((name.clone(), [2.0, 4.0, 10.0].map(row).into()));
+            if stage.is_gateway() {
+                groups.push((name + ", old clients", vec![row(4.0).with_old_clients()]));
             }
         }
     }
+    groups
+}
+
+fn play_table(seed: u64, scale: usize, deadline: Duration) -> Result<()> {
+    let play = |(name, mut rows): (String, Vec<Scene>)| {
+        rows.iter_mut()
+            .for_each(|it| (it.seed, it.scale) = (seed, scale));
+        let (limit, mut missed) = (rows[0].clone().with_measured_limit()?.limit, 0);
+        for row in rows {
+            let (peak, report) = (row.peak, Scene { limit, ..row }.play()?);
+            let verdict = report.check().map_or("MISSED", |()| "met");
+            missed += usize::from(verdict != "met");
+            println!("{name}, {peak} times: {verdict}: {}", report.in_a_line());
+        }
+        anyhow::Ok(missed)
+    };
+    let missed: usize = std::thread::scope(|scope| {
+        let threads = groups(deadline)
+            .into_iter()
+            .map(|it| scope.spawn(move || play(it)));
+        let threads = Vec::from_iter(threads);
+        threads
+            .into_iter()
+            .map(|it| it.join().expect("it has said why"))
+            .sum::<Result<_>>()
+    })?;
     ensure!(missed == 0, "{missed} rows missed");
     Ok(())
 }
@@ -96,6 +118,9 @@ fn main() -> Result<()> {
         } => Scene::past_the_limit(stage, multiple, cold_share, Duration::from_secs(deadline_s)),
     };
     (scene.seed, scene.scale) = (args.seed, args.scale.unwrap_or(scene.scale));
+    if args.old_clients {
+        scene = scene.with_old_clients();
+    }
     if matches!(args.scene, Name::Narrow { .. }) {
         scene = scene.with_measured_limit()?;
     }

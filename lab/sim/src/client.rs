@@ -9,7 +9,7 @@ use rand::prelude::*;
 use tally_api::datagram::{self, DatagramCall, Packet};
 use tally_api::{CallBody, Request};
 use tally_client::Sealed;
-use tally_client::machine::{CallId, Failure, Hello, Known, Machine, Output, Patience, Socket};
+use tally_client::machine::{CallId, Failure, Hello, Known, Machine, Output, Socket};
 use tally_wallet_machine as wallet;
 
 use crate::door::Session;
@@ -57,7 +57,13 @@ impl World {
         };
         let (gateways, rng) = (self.setting.gateways, StdRng::from_rng(&mut self.net.rng));
         self.devices[index].client = Some(Box::new(Client {
-            machine: Machine::phone(self.unix_time(), gateways, Patience::PHONE, known, rng),
+            machine: Machine::phone(
+                self.unix_time(),
+                gateways,
+                self.setting.patience,
+                known,
+                rng,
+            ),
             calls: BTreeMap::new(),
             sockets: BTreeMap::new(),
         }));

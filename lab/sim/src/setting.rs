@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
+use tally_client::Patience;
 use tally_kernel::{AccountState, SealingSecret};
 use tally_proof::{Prover, Verifier};
 use tally_protocol::testing::TestNetwork;
@@ -40,6 +41,8 @@ pub struct Setting {
     pub zones: usize,
     /// Each gateway's, where some phones run the real client.
     pub datagram_keys: Vec<SealingKey>,
+    /// Those clients' timing.
+    pub patience: Patience,
     /// How many jobs fit in a gateway's journal. Such disks are small, and are never wiped.
     pub journal_jobs: Option<usize>,
     pub provers: usize,
@@ -97,6 +100,7 @@ impl Setting {
             gateways: GATEWAYS,
             dispatchers: DISPATCHERS,
             zones: 1,
+            patience: Patience::PHONE,
             datagram_keys: Vec::new(),
             journal_jobs: None,
             provers: 2,

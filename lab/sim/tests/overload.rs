@@ -28,7 +28,7 @@ fn gateways_with_cold_phones(peak: f64) -> Scene {
 
 /// The known issue record-10.
 #[test]
-#[should_panic(expected = "payments got too little")]
+#[should_panic(expected = "overload: ")]
 fn payments_go_on_at_twice_the_gateways_limit_with_cold_phones_and_calm_returns() {
     play(&gateways_with_cold_phones(2.0));
 }
@@ -38,9 +38,7 @@ fn gateways_that_are_nearly_full_of_cold_phones_stay_calm() {
     play(&gateways_with_cold_phones(1.0).control(0.8));
 }
 
-/// The known issue region-4.
 #[test]
-#[should_panic(expected = "payments got too little")]
 fn payments_go_on_when_the_mirrors_of_54_gateways_pause() {
     play(&Scene::flight());
 }

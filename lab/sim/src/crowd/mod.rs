@@ -64,6 +64,7 @@ impl Scene {
         let slots = fleet.proofs_a_second * PROOF.as_secs_f64() / self.scale as f64;
         let setting = Setting {
             zones: fleet.zones,
+            patience: self.mix.patience,
             gateways: fleet.gateways.0,
             dispatchers: fleet.dispatchers.0,
             provers: (slots / SLOTS_OF_PROVER).round() as usize,

@@ -83,7 +83,7 @@ impl Report {
         let share = self.worst_share();
         ensure!(
             share >= scene.share,
-            "payments got too little: {:.0}%",
+            "overload: payments got too little: {:.0}%",
             100.0 * share
         );
         ensure!(
@@ -94,7 +94,7 @@ impl Report {
         let calm_after = self.calm_after();
         ensure!(
             calm_after.is_some_and(|it| it <= scene.calm_within),
-            "calm did not return in time: {calm_after:?}"
+            "overload: calm did not return in time: {calm_after:?}"
         );
         let failed = self.failed_reads();
         ensure!(

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tally_client::Patience;
+
 use crate::network::{Capacity, Node};
 
 const fn seconds(count: u64) -> Duration {
@@ -52,6 +54,7 @@ pub struct Mix {
     pub deadline: Duration,
     /// Of phones. Such a one has no session, and runs the real client.
     pub cold_share: f64,
+    pub patience: Patience,
     pub reads_a_tap: f64,
     /// Payees that always listen and claim, and their share of the payments.
     pub shops: usize,
@@ -137,6 +140,7 @@ impl Scene {
             mix: Mix {
                 deadline,
                 cold_share,
+                patience: Patience::PHONE,
                 reads_a_tap: 3.0,
                 shops: 2,
                 shops_share: 0.2,
@@ -196,6 +200,7 @@ impl Scene {
             mix: Mix {
                 deadline: seconds(20),
                 cold_share: 0.0,
+                patience: Patience::PHONE,
                 reads_a_tap: 11.0,
                 shops: 54,
                 shops_share: 0.2,
@@ -211,6 +216,20 @@ impl Scene {
             failed_reads: 1.0,
             finishes_claims: true,
         }
+    }
+
+    /// The same with the repeats and probes of 0.6.0's client, of which less is asked. Its wallet is today's.
+    #[must_use]
+    pub fn with_old_clients(mut self) -> Self {
+        self.mix.patience = Patience {
+            is_frugal: false,
+            check_period_in_a_silence: Patience::PHONE.check_period,
+            longest_payment: Duration::ZERO,
+            ..Patience::PHONE
+        };
+        (self.share, self.calm_within) = (0.5, self.calm_within + seconds(10));
+        self.lasts[2] += seconds(10);
+        self
     }
 
     /// The same with no trouble, and a peak that fits.

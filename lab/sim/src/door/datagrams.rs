@@ -108,11 +108,19 @@ impl World {
     }
 
     pub(super) fn send_datagrams(&mut self, index: usize) {
-        let between_turns = (self.door(index).datagrams.as_mut()).filter(|it| it.read_in_turn == 0);
-        let mut context = Context::from_waker(Waker::noop());
-        let Some(Poll::Ready(packets)) =
-            between_turns.map(|it| it.server.poll_packets(&mut context))
+        let now = self.unix_time();
+        let Some(it) = (self.door(index).datagrams.as_mut()).filter(|it| it.read_in_turn == 0)
         else {
+            return;
+        };
+        let packets = it
+            .server
+            .poll_packets(now, &mut Context::from_waker(Waker::noop()));
+        if let Some(due) = it.server.poll_timeout() {
+            self.net
+                .wake(Node::Gateway(index), self.net.now + due.saturating_sub(now));
+        }
+        let Poll::Ready(packets) = packets else {
             return;
         };
         for (to, packet) in packets {

@@ -31,10 +31,9 @@ pub enum Kind {
     /// A question about a peer's health or its lease, or the answer.
     Probe,
     Roster,
-    /// Asks for the feed, or says what it should carry.
+    /// Asks for headers or slices, or says what those should carry.
     Follow,
     Feed,
-    Accounts,
     /// A whole block, for a mirror.
     Block,
     Offer,
@@ -111,7 +110,7 @@ impl Kind {
             Answer => (9.0, 0.0, Growth::InNumber),
             Reply => (0.0, 0.0, Growth::InNumber),
             Proofs | Bulletin => (PACKET_US, 0.0, Growth::InSize(100)),
-            Feed | Accounts => (PACKET_US, 7.0, Growth::InSize(530)),
+            Feed => (PACKET_US, 7.0, Growth::InSize(530)),
             Block => (PACKET_US, LEDGER_US_A_KB, Growth::InSize(530)),
             Offer | Append => (PACKET_US, CHECK_US_A_KB, Growth::InSize(100)),
             Jobs => (PACKET_US, 10.0, Growth::InSize(100)),
@@ -125,7 +124,7 @@ impl Kind {
         use Kind::*;
         matches!(
             self,
-            HangUp | Read | Follow | Feed | Accounts | Offer | Stored | Attestation
+            HangUp | Read | Follow | Feed | Offer | Stored | Attestation
         )
     }
 }
