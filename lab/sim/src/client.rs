@@ -67,6 +67,9 @@ impl World {
             calls: BTreeMap::new(),
             sockets: BTreeMap::new(),
         }));
+        // Somebody is looking at a watching wallet. One in the background leaves a dead gateway late.
+        let (now, expects) = (self.unix_time(), self.devices[index].is_watching);
+        self.client(index).machine.expect_money(now, expects);
     }
 
     fn client(&mut self, index: usize) -> &mut Client {

@@ -79,6 +79,7 @@ impl Scene {
                 world.setting.genesis(),
             );
             it.wallet.set_proving(Proving::Pool);
+            it.is_watching = false;
             world.poll(Node::Device(index))?;
         }
         world.add_mirrors(fleet.mirrors.0)?;

@@ -124,7 +124,7 @@ impl Scene {
             }
             Narrow::GatewayCores => {
                 fleet.gateways.1.cores = 0.1;
-                by_cold_share(1600.0, 620.0)
+                by_cold_share(1600.0, 680.0)
             }
             Narrow::GatewayPackets => {
                 fleet.gateways.1.packets_a_second = 5000.0;
