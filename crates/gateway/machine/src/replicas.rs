@@ -189,6 +189,10 @@ impl Replicas {
         self.is_reachable(replica) && it.delay_at(now) <= REPLICA_MARGIN.limit(it.delay)
     }
 
+    pub fn latest_round_trip(&self, now: Instant, replica: usize) -> Duration {
+        self.all[replica].latest_round_trip(now)
+    }
+
     /// A new stream waits a round trip for its first answer. That is worth it if it is short, or much
     /// shorter than the old one's. When the gateway's own link turns slow, neither holds.
     pub fn is_worth_moving(&self, now: Instant, from: usize, to: usize) -> bool {
@@ -247,19 +251,6 @@ impl Replicas {
     pub fn least_delay(&self) -> Duration {
         let delays = self.all.iter().map(|it| it.distance.excess(it.delay));
         delays.min().unwrap_or_default()
-    }
-
-    /// The same for the slowest that is in reach. This gateway's own lateness does not count.
-    pub fn most_delay(&self) -> Duration {
-        let reachable = self.all.iter().filter(|it| it.last != Probed::Unreachable);
-        let most = reachable.map(|it| it.distance.excess(it.delay)).max();
-        most.unwrap_or_default().saturating_sub(2 * self.lateness)
-    }
-
-    /// A replica or mirror that is in reach lacks blocks.
-    pub fn any_is_behind(&self) -> bool {
-        let mut servers = self.all.iter().chain(self.mirrors.all.values());
-        servers.any(|it| it.last != Probed::Unreachable && !it.is_current())
     }
 
     /// About what distance alone adds to storing a batch that goes to `replica`: the way there, and

@@ -5,12 +5,16 @@ mod datagrams;
 use std::{
     io, mem,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::Duration,
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use rustix::io::Errno;
 use tally_client::sockets::{Datagrams, Sockets, Stream};
 use tally_node::testing::relay::carry;
 use tokio::{
@@ -19,45 +23,81 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-pub(super) use datagrams::UdpPorts;
+use datagrams::UdpPorts;
 
 use super::delay::DelayLine;
 use crate::own_address::OwnAddress;
 
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 
+/// What the phones of one runtime share.
+pub(super) struct Network {
+    ports: UdpPorts,
+    /// Datagrams are then lost without a word, as behind a firewall.
+    blocks_udp: bool,
+    shortages: AtomicU32,
+}
+
+impl Network {
+    pub fn new(blocks_udp: bool) -> Self {
+        Self {
+            ports: UdpPorts::new(DelayLine::start()),
+            blocks_udp,
+            shortages: 0.into(),
+        }
+    }
+
+    /// How often since this was last asked the machine had no socket for a phone.
+    pub fn take_shortages(&self) -> u32 {
+        self.shortages.swap(0, Relaxed)
+    }
+
+    /// Counts the errors that no real phone would meet.
+    fn note(&self, error: &io::Error) {
+        let shortages = [
+            Errno::MFILE,
+            Errno::NFILE,
+            Errno::ADDRNOTAVAIL,
+            Errno::ADDRINUSE,
+        ];
+        if Errno::from_io_error(error).is_some_and(|it| shortages.contains(&it)) {
+            self.shortages.fetch_add(1, Relaxed);
+        }
+    }
+}
+
 pub(super) struct PhoneNetwork {
-    pub ports: Arc<UdpPorts>,
+    pub network: Arc<Network>,
     pub device: u64,
     pub one_way: Duration,
-    /// Datagrams are then lost without a word, as behind a firewall.
-    pub blocks_udp: bool,
 }
 
 impl Sockets for PhoneNetwork {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        let (one_way, line) = (self.one_way, self.ports.line.clone());
+        let (one_way, network) = (self.one_way, self.network.clone());
         let connect = OwnAddress(self.device).connect(address);
         // As a task, its steps do not each wake the phone's whole link.
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             sleep(one_way).await;
-            let socket = connect.await;
+            let socket = connect.await.inspect_err(|it| network.note(it));
             sleep(one_way).await;
             Ok(Box::new(DelayedStream {
                 end: socket?,
                 is_relayed: false,
                 one_way,
-                line,
+                line: network.ports.line.clone(),
             }) as _)
         }));
         async move { task.await? }.boxed()
     }
 
     fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
-        match self.blocks_udp {
-            true => async { Ok(Box::new(Firewall) as _) }.boxed(),
-            false => self.ports.lend(address, self.one_way),
+        if self.network.blocks_udp {
+            return async { Ok(Box::new(Firewall) as _) }.boxed();
         }
+        let network = self.network.clone();
+        let lent = network.ports.lend(address, self.one_way);
+        lent.inspect_err(move |it| network.note(it)).boxed()
     }
 }
 
@@ -152,10 +192,9 @@ mod tests {
 
     fn network() -> PhoneNetwork {
         PhoneNetwork {
-            ports: UdpPorts::new(DelayLine::start()).into(),
+            network: Network::new(false).into(),
             device: 1,
             one_way: ONE_WAY,
-            blocks_udp: false,
         }
     }
 
