@@ -103,16 +103,46 @@ With a tenth of the phones cold, four times the limit paid 18% of it, at a scale
 
 ## What each mend did
 
-MENDS
+| Scene | 0.6.0 | With voids last, watches, the replicas' pace and frugal phones |
+|---|---|---|
+| Rush: the worst 10 s; calm after | 44%; never | 97%; 7 s, with no claim left |
+| Flight: the worst 10 s; their p99 | 76%; 5.3 s | 100%; 0.74 s |
+| Gateways at twice their limit: the limit; the worst 10 s; calm after | 620; 76%; never | 680 to 750; 84 to 96%; never |
+
+The mends were played together, so this does not say what each gains alone. The flight passed with watches and the pace before phones were frugal, and it has no cold phones.
+
+**The flight's margin is thin.** Its p99 was 0.96 s with seed 1, and 1.20 s on one merge in between, which failed. The slow seconds are the two after the mirrors run again, when their missed blocks leave at once.
+A replica's unused rate rests at 2 MB/s, which is above this scene's whole link, so it must first find that out.
+
+## The table of narrow stages, on 0.6.0
+
+At 908aa1ea, with a scale of 25 and deadlines of 8 s. Each cell is the share of the limit that was paid in the worst 10 s. Over 100% means that claims and reads waited.
+
+| Narrow stage | Cold | Limit | 2 times | 4 times | 10 times |
+|---|---|---|---|---|---|
+| The pool | 0.1 | 950 | 101% | 93% | 61% |
+| Dispatchers' cores | 0.1 | 1,209 | 103% | 116% | 1% |
+| Replicas' cores | 0.1 | 992 | 28% | 1% | 0% |
+| Replicas' links | 0.1 | 909 | 88% | 4% | 6% |
+| Gateways' cores | 0.1 | 1,455 | 86% | 18% | 0% |
+| Gateways' cores | 0.8 | 564 | 90% | 75% | 16% |
+| Gateways' packets | 0.1 | 770 | 84% | 42% | 111% |
+| Gateways' packets | 0.8 | 655 | 122% | 125% | 122% |
+
+Calm came back, within the 10 s past its allowance that were watched, only for the pool (15 s) and the replicas' links (12 s), both at twice the limit. So no row held.
+
+Trust two rows less. Measured replicas that were short of cores did not collapse, though they may have been barely over their limit. And more load paying more behind a short link is odd, and is not traced.
+No row was played with the default deadline of 120 s.
 
 ## What went wrong
 
 - **Mirrors fetched their blocks every 25 ms, whether or not the last answer had come.** That cost nothing on a link with no rate, and would have filled a real one with copies. They now take a stream.
 - **The first flight had fled before its pause.** A gateway that finds no block at its start keeps its feed on a replica for 16 s. The scene failed, for the wrong reason, and only the bytes by kind showed it. Gateways now start after the ledger.
 - **The first cold phones were warm.** Each wallet read its account as it was loaded, was told to use a session, and kept it. The gateways' limit came out at over 900. The count of 0.8 datagrams a tap, against a measured 4.8, gave it away.
-- **Judging was first paid as an entry arrived.** That made a queue in front of the replica's machine, which its credit could not see, and twice the limit paid 28%. The real ledger's thread is behind the machine, and so is the price now.
+- **We blamed the model for the collapse of replicas that are short of cores.** Judging was paid as an entry arrived, in a queue that the leader's credit could not see, and twice the limit paid 28%.
+  The price moved to where the real ledger's thread is, and it paid 21 to 31%. So that was not the cause. The leader takes more than it can judge, and blocks fall to one in 3 s. Its credit is in bytes that are not scaled, so play it at a scale of 1 before believing it.
 
-Three of those four would have passed for findings. Compare a scene's inner counts with the measured ones, and not only its verdict.
+The second and the third would have passed for findings. Compare a scene's inner counts with the measured ones, and not only its verdict.
 
 ## What it cannot show
 
