@@ -9,7 +9,7 @@ use rand::prelude::*;
 use tally_api::datagram::{self, DatagramCall, Packet};
 use tally_api::{CallBody, Request};
 use tally_client::Sealed;
-use tally_client::machine::{CallId, Failure, Hello, Known, Machine, Output, Patience, Socket};
+use tally_client::machine::{CallId, Failure, Hello, Known, Machine, Output, Socket};
 use tally_wallet_machine as wallet;
 
 use crate::door::Session;
@@ -57,10 +57,19 @@ impl World {
         };
         let (gateways, rng) = (self.setting.gateways, StdRng::from_rng(&mut self.net.rng));
         self.devices[index].client = Some(Box::new(Client {
-            machine: Machine::phone(self.unix_time(), gateways, Patience::PHONE, known, rng),
+            machine: Machine::phone(
+                self.unix_time(),
+                gateways,
+                self.setting.patience,
+                known,
+                rng,
+            ),
             calls: BTreeMap::new(),
             sockets: BTreeMap::new(),
         }));
+        // Somebody is looking at a watching wallet. One in the background leaves a dead gateway late.
+        let (now, expects) = (self.unix_time(), self.devices[index].is_watching);
+        self.client(index).machine.expect_money(now, expects);
     }
 
     fn client(&mut self, index: usize) -> &mut Client {

@@ -28,7 +28,7 @@ fn gateways_with_cold_phones(peak: f64) -> Scene {
 
 /// The known issue record-10.
 #[test]
-#[should_panic(expected = "payments got too little")]
+#[should_panic(expected = "overload: ")]
 fn payments_go_on_at_twice_the_gateways_limit_with_cold_phones_and_calm_returns() {
     play(&gateways_with_cold_phones(2.0));
 }

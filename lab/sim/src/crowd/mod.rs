@@ -64,6 +64,7 @@ impl Scene {
         let slots = fleet.proofs_a_second * PROOF.as_secs_f64() / self.scale as f64;
         let setting = Setting {
             zones: fleet.zones,
+            patience: self.mix.patience,
             gateways: fleet.gateways.0,
             dispatchers: fleet.dispatchers.0,
             provers: (slots / SLOTS_OF_PROVER).round() as usize,
@@ -78,6 +79,7 @@ impl Scene {
                 world.setting.genesis(),
             );
             it.wallet.set_proving(Proving::Pool);
+            it.is_watching = false;
             world.poll(Node::Device(index))?;
         }
         world.add_mirrors(fleet.mirrors.0)?;

@@ -31,7 +31,7 @@ pub enum Kind {
     /// A question about a peer's health or its lease, or the answer.
     Probe,
     Roster,
-    /// Asks for the feed, or says what it should carry.
+    /// Asks for headers or slices, or says what those should carry.
     Follow,
     Feed,
     /// A whole block, for a mirror.
