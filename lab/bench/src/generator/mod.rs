@@ -32,6 +32,7 @@ use crate::{
     Accounts,
     clock::Clock,
     cores::Cores,
+    phones::Links,
     plan::{Part, PaymentId, Plan},
     record::{Evidence, Record, Row},
     workload::{Ms, WalletId, Workload},
@@ -53,9 +54,8 @@ pub struct Options {
     /// Groups of phones, each with a thread unless in the bulk [default: by the load, the bursts and the faults]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     shards: Option<u32>,
-    /// Lose every datagram of the cold and listening phones, as some networks do.
-    #[arg(long)]
-    block_udp: bool,
+    #[command(flatten)]
+    links: Links,
     /// A phone that is told "accepted" goes offline until that payment's deadline.
     #[arg(long)]
     offline_when_accepted: bool,

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use prost::Message;
 use rustix::process::{Resource, getrlimit};
 use tally_api::{Call, ReplyBody, Request, datagram::unix_time, pb};
-use tally_client::{Gateways, Patience, Traffic};
+use tally_client::{Gateways, Traffic};
 use tally_wallet_machine::Wallet;
 
 use super::{
@@ -56,9 +56,8 @@ impl OwnConnections {
         let (workload, holds_phones) = (&world.workload, world.placement.holds_phones(shard));
         let mut crowd = None;
         if world.placement.is_in_bulk(shard) && holds_phones && workload.cold_share.0 > 0.0 {
-            let (Visit(learned), blocks_udp) =
-                (Visit::make(gateways).await?, world.options.block_udp);
-            crowd = Some(Crowd::start(gateways, learned, Patience::PHONE, blocks_udp).await?);
+            let Visit(learned) = Visit::make(gateways).await?;
+            crowd = Some(Crowd::start(gateways, learned, world.options.links).await?);
         }
         // Each tap may open its payer's app and its payee's.
         let apps = 2.0 * workload.rate.peak() * f64::from(APP_CLOSES_AFTER_MS / 1000)
@@ -80,7 +79,7 @@ impl OwnConnections {
         Ok(Self {
             phones: Phones::start(
                 &world.network,
-                world.options.block_udp,
+                world.options.links,
                 world.options.pace_ms,
                 processes,
                 hear,

@@ -11,12 +11,13 @@ mod news;
 mod process;
 mod visit;
 
-use std::{process::Stdio, sync::Arc};
+use std::{process::Stdio, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt};
+use tally_client::Patience;
 use tally_node::ClientFile;
 use tally_protocol::{decode, encode};
 use tokio::{
@@ -35,6 +36,31 @@ use crate::workload::Ms;
 /// A cold phone's app counts as closed once it has been out of use for this long.
 pub(crate) const APP_CLOSES_AFTER_MS: Ms = 10_000;
 
+/// How all phones' own links behave.
+#[derive(Debug, Clone, Copy, Default, clap::Args, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Links {
+    /// Lose every datagram of the cold and listening phones, as some networks do.
+    #[arg(long)]
+    pub block_udp: bool,
+    /// Cold and listening phones probe and ask for copies as release 0.6.0 does.
+    #[arg(long)]
+    pub old_links: bool,
+}
+
+impl Links {
+    pub fn patience(self) -> Patience {
+        match self.old_links {
+            false => Patience::PHONE,
+            true => Patience {
+                is_frugal: false,
+                longest_payment: Duration::ZERO,
+                check_period_in_a_silence: Patience::PHONE.check_period,
+                ..Patience::PHONE
+            },
+        }
+    }
+}
+
 /// One life of one device's client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Connection {
@@ -48,7 +74,7 @@ pub(crate) struct Connection {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum PhoneCommand {
     /// The first order. `network` is `client.json`.
-    Join { network: String, block_udp: bool },
+    Join { network: String, links: Links },
     /// Makes the client if there is none. `call` is a protobuf `Call`, and `unix_ms` when it was made.
     Call {
         on: Connection,
@@ -84,7 +110,7 @@ impl Phones {
     /// `hear` gets `None` if a process ends.
     pub fn start(
         network: &ClientFile,
-        block_udp: bool,
+        links: Links,
         pace_ms: Ms,
         processes: usize,
         hear: impl Fn(Option<News>) + Send + Sync + 'static,
@@ -110,7 +136,7 @@ impl Phones {
                 hear(None);
             });
             let network = serde_json::to_string(network)?;
-            _ = orders.send(PhoneCommand::Join { network, block_udp });
+            _ = orders.send(PhoneCommand::Join { network, links });
             Ok((child, orders))
         };
         let processes = (0..processes).map(start).collect::<Result<_>>()?;

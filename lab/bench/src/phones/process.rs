@@ -36,13 +36,13 @@ async fn obey() -> Result<()> {
     let orders = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
     let news = pipe::Sender::from_owned_fd(io::stdout().as_fd().try_clone_to_owned()?)?;
     let mut orders = read_from(orders);
-    let Some(PhoneCommand::Join { network, block_udp }) = orders.next().await else {
+    let Some(PhoneCommand::Join { network, links }) = orders.next().await else {
         bail!("only `tally bench` starts this command");
     };
     let file: ClientFile = serde_json::from_str(&network)?;
     let news = Arc::new(Teller::new(news, file.keyring.clone()));
-    let gateways = Gateways::of(&file)?;
-    let network = Arc::new(Network::new(block_udp));
+    let gateways = Gateways::of(&file)?.with_patience_of_phones(links.patience());
+    let network = Arc::new(Network::new(links.block_udp));
     tokio::spawn(report(news.clone(), gateways.clone(), network.clone()));
     let visit = Visit::make(&gateways).await?;
     // What each device's client has left in its storage.

@@ -29,7 +29,7 @@ use self::{
     session::{Report, Session},
 };
 use super::{
-    Connection,
+    Connection, Links,
     network::{Network, PhoneNetwork},
 };
 use crate::{record::LATE_TAP_MS, workload::Ms};
@@ -101,12 +101,7 @@ pub(crate) struct Crowd {
 }
 
 impl Crowd {
-    pub async fn start(
-        gateways: &Gateways,
-        visited: Learned,
-        patience: Patience,
-        blocks_udp: bool,
-    ) -> Result<Self> {
+    pub async fn start(gateways: &Gateways, visited: Learned, links: Links) -> Result<Self> {
         let ((visited, gateways), (reporter, reports)) =
             (gateways.for_driver(visited), mpsc::unbounded_channel());
         let addresses = gateways.iter().map(|(dialer, _)| dialer.address());
@@ -117,9 +112,9 @@ impl Crowd {
             open: HashMap::default(),
             visited,
             stored: HashMap::default(),
-            patience,
-            network: Network::new(blocks_udp).into(),
-            ports: match blocks_udp {
+            patience: links.patience(),
+            network: Network::new(links.block_udp).into(),
+            ports: match links.block_udp {
                 true => None,
                 false => Some(Ports::open(Vec::from_iter(addresses)).await?),
             },

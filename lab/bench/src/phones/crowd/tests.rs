@@ -112,6 +112,7 @@ impl Gateway {
 /// What each gateway sees of one payment in so many ms. The phone's thread rests for `stall` of them.
 async fn play(
     manners: [Manner; 2],
+    links: Links,
     is_in_crowd: bool,
     ms: Ms,
     stall: std::ops::Range<Ms>,
@@ -123,6 +124,7 @@ async fn play(
     let authority = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
     let keys = [1, 2].map(|it| SealingKey::from_secret(&[it; 32]));
     let gateways = Gateways::new(&authority, &addresses, &keys).unwrap();
+    let gateways = gateways.with_patience_of_phones(links.patience());
     let visited = serde_json::json!({ "udp_is_sure": true, "zones_at": unix_time().as_secs() });
     let visited: Learned = serde_json::from_value(visited).unwrap();
     let body = CallBody::from(
@@ -146,9 +148,7 @@ async fn play(
         visited.of_another(ON.device, ON.rtt_ms, 0),
         sockets,
     );
-    let mut crowd = Crowd::start(&gateways, visited, Patience::PHONE, false)
-        .await
-        .unwrap();
+    let mut crowd = Crowd::start(&gateways, visited, links).await.unwrap();
     match is_in_crowd {
         true => crowd.call(ON, 1, body),
         false => _ = client.send(body, drop),
@@ -172,22 +172,26 @@ fn without_times(seen: [Vec<(Ms, Seen)>; 2], most: usize) -> [Vec<Seen>; 2] {
 async fn in_trouble_a_phone_in_the_crowd_sends_what_the_shipped_client_does() {
     // Pauses are drawn at random, so each case is followed only as far as they cannot reorder it.
     for (name, manners, most) in [
-        ("held", [HOLDS, HOLDS], 5),
+        ("held", [HOLDS, HOLDS], 4),
         ("not answered", [SILENT, SILENT], 3),
         ("the other is dead", [SILENT, HOLDS], 3),
         ("its own is dead", [HOLDS, SILENT], 3),
         ("refused", [BUSY, BUSY], 8),
         ("sent to a session", [WANTS_A_SESSION, WANTS_A_SESSION], 3),
     ] {
-        let real = play(manners, false, 2500, 0..0).await;
-        let crowds = play(manners, true, 2500, 0..0).await;
-        let first =
-            |seen: &[Vec<(Ms, Seen)>; 2]| seen.iter().flatten().map(|it| it.0).min().unwrap();
-        assert!(first(&real).abs_diff(first(&crowds)) <= 3, "{name}");
-        let all = format!("{name}:\n{real:?}\n{crowds:?}");
-        let (real, crowds) = (without_times(real, most), without_times(crowds, most));
-        assert!(real.iter().any(|it| it.len() == most), "{all}");
-        assert_eq!(real, crowds, "{all}");
+        for old_links in [false, true] {
+            let links = Links {
+                old_links,
+                block_udp: false,
+            };
+            let real = play(manners, links, false, 4000, 0..0).await;
+            let crowds = play(manners, links, true, 4000, 0..0).await;
+            let all = format!("{name}, {links:?}:\n{real:?}\n{crowds:?}");
+            assert!(real[1][0].0.abs_diff(crowds[1][0].0) <= 3, "{all}");
+            let (real, crowds) = (without_times(real, most), without_times(crowds, most));
+            assert!(real.iter().any(|it| it.len() == most), "{all}");
+            assert_eq!(real, crowds, "{all}");
+        }
     }
 }
 
@@ -212,8 +216,8 @@ async fn every_call_on_a_shared_port_hears_that_its_gateways_port_is_closed() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stall_of_its_thread_is_not_taken_for_the_gateways_silence() {
-    let calm = play([HOLDS, HOLDS], true, 200, 0..0).await;
-    let stalled = play([HOLDS, HOLDS], true, 3150, 35..3035).await;
+    let calm = play([HOLDS, HOLDS], Links::default(), true, 200, 0..0).await;
+    let stalled = play([HOLDS, HOLDS], Links::default(), true, 3150, 35..3035).await;
     assert_eq!(
         without_times(stalled, usize::MAX),
         without_times(calm, usize::MAX)
