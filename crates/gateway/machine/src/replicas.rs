@@ -16,6 +16,11 @@ use crate::peers::Sounding;
 /// A payment's call, its proof, its batch and its block.
 const PASSES: u32 = 4;
 
+/// A gateway that adds less to a payment is far from counting as slow.
+pub(crate) const CALM_DELAY: Duration = HICCUP.checked_div(4).unwrap();
+/// Between probes while nothing waits and all is well. The tip then still counts as fresh.
+const CALM_PERIOD: Duration = PROBE_PERIOD.saturating_mul(6);
+
 /// What came of asking a replica for its newest header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Probed {
@@ -179,16 +184,8 @@ impl Replicas {
         self.judge(now);
     }
 
-    /// For the feed and the snapshot: the usable mirrors, or else the nearest replicas.
-    pub fn preferred(&self) -> &[usize] {
-        match self.mirrors.usable() {
-            [] => &self.nearest,
-            mirrors => mirrors,
-        }
-    }
-
-    pub fn is_usable(&self, server: usize) -> bool {
-        self.usable.contains(&server) || self.mirrors.usable().contains(&server)
+    pub fn is_usable(&self, replica: usize) -> bool {
+        self.usable.contains(&replica)
     }
 
     /// It may be behind, or have no leader, but no probe to it is overdue.
@@ -197,16 +194,19 @@ impl Replicas {
         self.is_reachable(replica) && it.delay_at(now) <= REPLICA_MARGIN.limit(it.delay)
     }
 
+    pub fn latest_round_trip(&self, now: Instant, replica: usize) -> Duration {
+        self.all[replica].latest_round_trip(now)
+    }
+
     /// A new stream waits a round trip for its first answer. That is worth it if it is short, or much
     /// shorter than the old one's. When the gateway's own link turns slow, neither holds.
     pub fn is_worth_moving(&self, now: Instant, from: usize, to: usize) -> bool {
-        let [old, new] = [from, to].map(|it| self.all[it].latest_round_trip(now));
+        let [old, new] = [from, to].map(|it| self.latest_round_trip(now, it));
         new <= HICCUP || old > REPLICA_MARGIN.limit(new)
     }
 
-    pub fn serves(&self, server: usize) -> bool {
-        let known = self.all.get(server).or(self.mirrors.all.get(&server));
-        known.is_some_and(|it| it.height().is_some())
+    pub fn serves(&self, replica: usize) -> bool {
+        self.all[replica].height().is_some()
     }
 
     pub fn is_reachable(&self, replica: usize) -> bool {
@@ -258,19 +258,6 @@ impl Replicas {
         delays.min().unwrap_or_default()
     }
 
-    /// The same for the slowest that is in reach. This gateway's own lateness does not count.
-    pub fn most_delay(&self) -> Duration {
-        let reachable = self.all.iter().filter(|it| it.last != Probed::Unreachable);
-        let most = reachable.map(|it| it.distance.excess(it.delay)).max();
-        most.unwrap_or_default().saturating_sub(2 * self.lateness)
-    }
-
-    /// A replica or mirror that is in reach lacks blocks.
-    pub fn any_is_behind(&self) -> bool {
-        let mut servers = self.all.iter().chain(self.mirrors.all.values());
-        servers.any(|it| it.last != Probed::Unreachable && !it.is_current())
-    }
-
     /// About what distance alone adds to storing a batch that goes to `replica`: the way there, and
     /// from there to a majority, which is taken to be as far as the farthest is from here.
     pub fn distance_to_log(&self, replica: usize) -> Duration {
@@ -297,6 +284,21 @@ impl Replicas {
             _ => (it.height() <= Some(height)).then_some(it.asked),
         };
         self.all.iter().map(since).min()?
+    }
+
+    /// Call it every tick, with whether anything waits for a replica.
+    pub fn set_busy(&mut self, now: Instant, is_busy: bool) {
+        let may_be_lossy =
+            |it: &Replica| it.last_spike.is_some_and(|at| now < at + 2 * LOSS_MEMORY);
+        let is_calm =
+            !is_busy && self.own_delay() < CALM_DELAY && !self.all.iter().any(may_be_lossy);
+        let soon = now + Duration::from_millis(1);
+        for it in self.all.iter_mut().chain(self.mirrors.all.values_mut()) {
+            it.due = match is_calm && it.is_current() && !it.health.is_resting(now) {
+                true => it.due.max(it.sent + CALM_PERIOD),
+                false => it.due.min(soon.max(it.sent + PROBE_PERIOD)),
+            };
+        }
     }
 
     pub fn next_probe(&self) -> Option<Instant> {
@@ -377,8 +379,7 @@ impl Replicas {
             self.nearest.retain(|it| self.in_zone.contains(it));
         }
         self.usable.sort_by_key(|index| self.all[*index].delay);
-        let least = self.usable.first().map(|it| self.all[*it].delay_at(now));
-        self.mirrors.judge(now, least);
+        self.mirrors.judge(now);
         let distance = |index: &usize| self.all[*index].distance.round_trip();
         let closest = self.nearest.iter().map(distance).min().unwrap_or_default();
         (self.nearest).retain(|it| distance(it) <= closest + ZONE_ROUND_TRIP);
