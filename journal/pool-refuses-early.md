@@ -42,6 +42,22 @@ The gateways now take 1,650 to 1,860 µs for each commit at full size. That is a
 | Always ask for half of the time | Not built. A burst that the pool can work off in time would lose half of its payments |
 | Refuse in the gateway's router | Not built. It saves the trip to the dispatcher, but the scaler would not see those payments as offered |
 
+## Other loads
+
+In the simulation, `overload narrow pool N` offers N times 600 payments a second for 20 s to a pool of 1,000, and then 300. One run each, with new wallets:
+
+| N | Deadline | Receipts a second, in the two halves of the surge | Calm after |
+|---|---|---|---|
+| 2 | 8 s | 949; 978 | 6 s |
+| 4 | 8 s | 954; 975 | 5 s |
+| 10 | 8 s | 953; 972 | 5 s |
+| 2 | 120 s | 951; 980 | 15 s |
+| 4 | 120 s | 941; 983 | 43 s |
+| 10 | 120 s | 928; 979 | Not within 140 s |
+
+The times for 8 s are with `--scale 2`. With the scene's own scale a second has 30 taps, so its p99 is its slowest. A few taps take 1.0 to 1.1 s while claims are still queued, and the first two rows then fail. We did not trace those taps.
+At 4 and 10 times, the scene with deadlines of 8 s also ends before the last 100 and 2,600 claims.
+
 ## Where it does not meet the target
 
 A surge that fits its deadlines is not refused, so calm returns only when it has been worked off. At ten times the limit for 20 s with deadlines of 120 s, the simulation was still 14 s behind at 125 s after the fall.
