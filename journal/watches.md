@@ -15,7 +15,7 @@ A gateway names accounts and mailbox tags to one replica, and gets each block cu
 | How a drop and a new add are kept from crossing an old answer | No watch ends before its add is answered | Matching each answer to its add, which every reader would have to get right |
 | How a late copy is told from a new payment | The call waits for its row **before** it is given a lane | Sorting it as a payment. A late copy would then be refused for want of a pool, and a shed payer's questions would go to the replicas |
 | Who keeps a watch alive | Jobs and listeners count themselves in and out. Calls, holds and dormant copies only extend a time | Times for all. A job remembers that it extends its account, which is wrong once its watch has lapsed |
-| A sent job after a gap | It waits for its reference to expire, if its rejection fell in the gap. That gap is over 64 blocks, so it has | Sending it again. An unsent claim may yield to a payment, while its first copy can still commit |
+| A sent job after a gap | It waits for its reference to expire, if its rejection fell in the gap. After 64 blocks it has. A replica that has just started keeps fewer, and the job then waits for up to 60 | Sending it again. An unsent claim may yield to a payment, while its first copy can still commit |
 | One slow replica | Move once waiting has cost as much as moving: 0.15 s, the round trip, and 1 µs a watch | Two streams at once. Each key would be live on each at its own time, and the replicas would hold every watch twice |
 | Evening the spread over the replicas | After 100 µs for each watch | At once, as before. Any replica's hiccup would make most gateways name 200,000 tags again |
 
@@ -24,7 +24,7 @@ probes and cuts no block, the receipt came within 0.5 s of the call. With the ol
 
 ## Measured
 
-One machine under a load average of 60 to 160, on four cores, one run each. Counts are sound there and times are not. 0.6.0 is a release build and the other has the tests' profile, so CPU is left out.
+One machine under a load average of 60 to 160, on four cores, one run each. These figures are from before rows could be late, and before the change to reads. Counts are sound there and times are not. 0.6.0 is a release build and the other has the tests' profile, so CPU is left out.
 Three replicas, no listeners, and `tally bench-ledger --cluster DIR --rate 4000`. Bytes and packets are the kernel's counts for all of the gateways' connections to the replicas, over 15 s.
 
 | 20 million idle accounts, one gateway | 0.6.0 | Watches |
@@ -62,6 +62,8 @@ A further gateway cost 79 bytes a transaction, and now costs about 11 at this ra
 | The feed left any replica that was not usable | After an outage, probes come back one by one. The feed moved twice in 40 ms, and named every watch each time | It stays for two probes' time |
 | The random test switched its faults on and off at random | One seed had its rows frozen throughout, and checked none | Faults heal within a dozen steps, and each seed must check rows, notes, receipts and "never" |
 
+The random test was checked with four deliberate breaks, and found each within 3 s: an overflowed tag was ignored, a tag that became live woke nobody, a dropped account kept its row, and a dropped tag kept its start.
+
 So a stranger can have a made-up state proved while a gateway's rows are late, and not only in an outage. The job is withdrawn when its row comes, and nothing reaches the log.
 
 ## Mirrors
@@ -75,6 +77,6 @@ But a read that a replica refused was tried at every other, and then by its wall
 
 We had meant to delete the window. With a fixed one of 16 MiB, the backlog would sit in the replicas' queues and come back as refusals, and payers would lose their place in it. So the guess went, and the window stayed:
 each line's is halved when a replica says that it has no room, once for each round trip, and the read waits at the gateway. In virtual time, against a model of the pacer on a link that is offered three times its rate,
-under a sixth of the tries are refused. That is not measured on real processes.
+under a sixth of the tries are refused. With the real pacer, the simulation's 54 gateways keep a p99 of 0.68 s while their mirrors pause. They did so before this change too, and it is not measured on real processes.
 
 The phases after an outage stay too. They put payers before bystanders and spare the gateway's own cores, and a replica knows of neither.

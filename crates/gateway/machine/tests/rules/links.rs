@@ -23,7 +23,7 @@ fn cut_replicas(world: &mut World, is_cut: bool) {
 }
 
 #[test]
-fn a_gateway_that_only_a_mirror_feeds_sends_readers_away_until_a_replica_answers() {
+fn a_gateway_that_reaches_only_a_mirror_sends_readers_away_until_a_replica_answers() {
     let mut network = Network::new(&[0, 1]);
     let world = &mut network.worlds[0];
     world.gateway.set_mirrors(world.now, &[FIRST_MIRROR]);
