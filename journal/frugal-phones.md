@@ -58,7 +58,7 @@ And a lost receipt now costs a round trip. **A phone on a mobile network will of
 ## On processes
 
 [A script](frugal-phones.py) runs three gateways in three zones, and 150 cold taps a second with their mailbox reads and claims. Each cell is the median and the p99 of about 1,500 taps, and the datagrams for each.
-**Each row is one run on three cores of a very busy machine**, and the new program was a development build with the 30 ms margin. Trust the counts. Every audit was clean.
+**Each row is one run on three cores of a very busy machine**, and the new program was a development build, with the 30 ms margin but for the last row. Trust the counts. Every audit was clean.
 
 | Servers | Wallets | Calm | 2% loss | A gateway frozen | Wasted proofs | Valid |
 |---|---|---|---|---|---|---|
@@ -66,6 +66,7 @@ And a lost receipt now costs a round trip. **A phone on a mobile network will of
 | New | New | 362; 503; **10.1** | 363; 541; 10.9 | 382; 686; 11.6 | **2.8%** | Yes |
 | New | 0.6.0 | 377; 570; 19.1 | 355; 551; 19.5 | 373; 695; 20.1 | 2.0% | One late second |
 | 0.6.0 | New | 352; 486; 17.0 | 356; 508; 18.0 | 412; 714; 18.0 | 1.6% | One late second |
+| New, with the final margin | The same | 361; 506; 10.0 | 366; 624; 11.0 | 376; 690; 11.5 | 1.7% | One late second |
 
 The waste may be the machine's noise, as the third row suggests. But every phone of a benchmark starts steady, so a stall of 30 ms costs a proof there. We gave near phones their old margin back, since only far ones decide the p99.
 
