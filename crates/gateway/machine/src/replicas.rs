@@ -16,6 +16,11 @@ use crate::peers::Sounding;
 /// A payment's call, its proof, its batch and its block.
 const PASSES: u32 = 4;
 
+/// A gateway that adds less to a payment is far from counting as slow.
+pub(crate) const CALM_DELAY: Duration = HICCUP.checked_div(4).unwrap();
+/// Between probes while nothing waits and all is well. The tip then still counts as fresh.
+const CALM_PERIOD: Duration = PROBE_PERIOD.saturating_mul(6);
+
 /// What came of asking a replica for its newest header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Probed {
@@ -196,7 +201,7 @@ impl Replicas {
     /// A new stream waits a round trip for its first answer. That is worth it if it is short, or much
     /// shorter than the old one's. When the gateway's own link turns slow, neither holds.
     pub fn is_worth_moving(&self, now: Instant, from: usize, to: usize) -> bool {
-        let [old, new] = [from, to].map(|it| self.all[it].latest_round_trip(now));
+        let [old, new] = [from, to].map(|it| self.latest_round_trip(now, it));
         new <= HICCUP || old > REPLICA_MARGIN.limit(new)
     }
 
@@ -279,6 +284,21 @@ impl Replicas {
             _ => (it.height() <= Some(height)).then_some(it.asked),
         };
         self.all.iter().map(since).min()?
+    }
+
+    /// Call it every tick, with whether anything waits for a replica.
+    pub fn set_busy(&mut self, now: Instant, is_busy: bool) {
+        let may_be_lossy =
+            |it: &Replica| it.last_spike.is_some_and(|at| now < at + 2 * LOSS_MEMORY);
+        let is_calm =
+            !is_busy && self.own_delay() < CALM_DELAY && !self.all.iter().any(may_be_lossy);
+        let soon = now + Duration::from_millis(1);
+        for it in self.all.iter_mut().chain(self.mirrors.all.values_mut()) {
+            it.due = match is_calm && it.is_current() && !it.health.is_resting(now) {
+                true => it.due.max(it.sent + CALM_PERIOD),
+                false => it.due.min(soon.max(it.sent + PROBE_PERIOD)),
+            };
+        }
     }
 
     pub fn next_probe(&self) -> Option<Instant> {
