@@ -111,7 +111,7 @@ With a tenth of the phones cold, four times the limit paid 18% of it, at a scale
 
 The mends were played together, so this does not say what each gains alone. The flight passed with watches and the pace before phones were frugal, and it has no cold phones.
 
-**The flight's margin is thin.** Its p99 was 0.96 s with seed 1, and 1.20 s on one merge in between, which failed. The slow seconds are the two after the mirrors run again, when their missed blocks leave at once.
+**The flight's margin is thin.** On merges in between, its p99 was 0.96 s with seed 1, and once 1.20 s, which failed. With gateways that narrow their reads when a replica refuses them, seed 0 gave 0.74 and 0.63 s. The slow seconds are the two after the mirrors run again, when their missed blocks leave at once.
 A replica's unused rate rests at 2 MB/s, which is above this scene's whole link, so it must first find that out.
 
 ## The table of narrow stages, on 0.6.0
