@@ -11,6 +11,7 @@ Each row is one run of 300 taps a second on three cores of a crowded machine. Mo
 |---|---|---|---|---|
 | `rebuild`: 2 million accounts at 100 Mbit/s | 0.6.0 | 5,141 | Once | 19.9 s |
 | | Paced | 606 | Never | 20.9 s |
+| | Paced, and knowing noise | 859 | Never | 24.0 s |
 | `return`: 30 s of log at 20 Mbit/s | The log not paced | 3,261 | 3 times | 6.9 s |
 | | Paced once a stream had seen a commit | 1,055 and 3,571 | 1 and 4 times | 7.6 and 5.8 s |
 | | Paced from the first request | 615 | Never | 5.0 s |
@@ -75,7 +76,7 @@ A new leader gave each stream 2 MiB a block, which with 54 gateways admitted 432
 ## The flight from the mirrors
 
 The simulation pauses both mirrors of 54 gateways for 3 s, with replicas' links of 1.2 MB/s. Release 0.6.0 paid 70 to 75% and never recovered. With watches and the pacer all are paid, the p99 is 0.74 s and the lead stays. We did not run either change alone.
-The margin is thin: another seed gave 0.96 s, and a later build 1.2. When the mirrors resume, their missed blocks leave at four times the resting rate, which is several times what such a link carries.
+The margin is thin: another seed gave 0.96 s, and later builds 1.2 and 0.63. When the mirrors resume, their missed blocks leave at four times the resting rate, which is several times what such a link carries.
 
 ## What is left
 
