@@ -83,6 +83,8 @@ impl<L: Leaf> Tree<L> {
             walks.iter().for_each(|walk| walk.at.prefetch_leaves());
             found.extend(walks.into_iter().map(|Walk { key, at, depth }| {
                 let next = match at {
+                    // So many keys share the prefix that they fill more than one node.
+                    _ if depth > 8 * 16 => self.leaves_from(*key).next(),
                     Node::Bucket(bucket) => bucket.leaves().find(|it| it.key() >= key).copied(),
                     Node::Pack(pack) => pack.open().get_from(key, depth),
                     _ => None,
