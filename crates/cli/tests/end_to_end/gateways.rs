@@ -1,8 +1,15 @@
 //! What a gateway answers by itself, without asking a replica.
 
+use std::sync::Arc;
+
 use futures::{future::join_all, stream};
-use tally_api::Call;
-use tally_node::Peer;
+use tally_api::{
+    Answer, Call, Response,
+    serve::{Handler, Incoming},
+};
+use tally_node::{InternalServer, Peer, Role};
+use tally_protocol::CheckedHeader;
+use tokio_util::sync::CancellationToken;
 use tonic_health::pb::{
     HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
 };
@@ -79,5 +86,45 @@ async fn a_gateway_warns_exactly_when_its_machine_caps_its_receive_buffer() {
     let is_capped = cap.trim().parse::<usize>().unwrap() < 4 << 20;
     let log = std::fs::read_to_string(network.log_path(Peer::gateway(0))).unwrap();
     assert_eq!(log.contains("set net.core.rmem_max to 4194304"), is_capped);
+    network.finish().await;
+}
+
+/// As one of release 0.6.0 is to a new gateway: it answers probes, and does not know `Watch`.
+struct OlderReplica(CheckedHeader);
+
+impl Handler for OlderReplica {
+    fn handle(self: &Arc<Self>, calls: Vec<Incoming>) {
+        for Incoming { responder, .. } in calls {
+            let tip = Answer::Header(self.0.signed().clone());
+            responder.respond(Ok(Response::new(self.0.height, tip)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_upgraded_before_the_replicas_says_so_until_they_are() {
+    let network = Network::start().await;
+    let (gateway, replicas) = (Peer::gateway(0), network.nodes_of(Role::Replica));
+    let (older, stop) = (
+        Arc::new(OlderReplica(network.tip().await)),
+        CancellationToken::new(),
+    );
+    network.kill(gateway);
+    let servers = Vec::from_iter(replicas.iter().map(|replica| {
+        network.kill(*replica);
+        let folder = network.folder(*replica).unwrap();
+        let server = InternalServer::new(&folder.tls).calls(older.clone(), &[Role::Gateway]);
+        tokio::spawn(server.serve(folder.bind().unwrap(), stop.clone()))
+    }));
+    network.start(gateway).unwrap();
+    let alarm = async || network.status(gateway).await.ok()?.alarm;
+    let said = eventually("the gateway raises an alarm", alarm).await;
+    assert!(said.contains("upgrade the replicas"), "{said}");
+
+    stop.cancel();
+    join_all(servers).await;
+    replicas.iter().for_each(|it| network.start(*it).unwrap());
+    network.wait_ready(&network.nodes()).await.unwrap();
+    assert_eq!(alarm().await, None);
     network.finish().await;
 }

@@ -28,7 +28,7 @@ use crate::{
     metrics::{Metrics, show_figures},
     mirrors::Mirrors,
     peers::Peers,
-    streams::Streams,
+    streams::{FeedAlarm, Streams},
     unseen::Unseen,
 };
 
@@ -146,6 +146,10 @@ impl Driver {
 
     pub fn gate(&self) -> Arc<Gate> {
         self.machine.gate()
+    }
+
+    pub fn feed_alarm(&self) -> FeedAlarm {
+        self.streams.alarm.clone()
     }
 
     pub fn inbox(&self) -> Inbox {

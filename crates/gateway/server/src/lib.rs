@@ -54,12 +54,16 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
     let standby = peers::service(driver.inbox());
     let promises = promises::service(driver.inbox());
+    let feed_alarm = driver.feed_alarm();
     let mut tasks = JoinSet::new();
     tasks.spawn_on(driver.run(calls, shutdown.clone()), &threads::home());
     tasks.spawn(report_health(figures.clone(), health.clone()));
     let (own, shown) = (folder.clone(), folder.clone());
     tasks.spawn(drain(own, figures.clone(), shutdown, drained.clone()));
-    status::publish(move || node_status(&figures.borrow(), is_retired(&shown)));
+    status::publish(move || {
+        let feed_alarm = feed_alarm.lock().clone();
+        node_status(&figures.borrow(), is_retired(&shown), feed_alarm)
+    });
 
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -137,7 +141,7 @@ fn state(figures: &Figures) -> &'static str {
     }
 }
 
-fn node_status(figures: &Figures, is_retired: bool) -> NodeStatus {
+fn node_status(figures: &Figures, is_retired: bool, feed_alarm: Option<String>) -> NodeStatus {
     let is_revoked = is_retired || figures.unfit == Some(Unfit::Revoked);
     let state = state(figures);
     let lasting = (figures.obstacle).filter(|(_, lasted)| *lasted >= LONGEST_OBSTACLE);
@@ -160,6 +164,7 @@ fn node_status(figures: &Figures, is_retired: bool) -> NodeStatus {
         height: figures.height,
         alarm: is_revoked
             .then(|| "its key is revoked".to_owned())
+            .or(feed_alarm.filter(|_| state != SERVING))
             .or(claims)
             .or(obstacle),
         details: serde_json::json!({

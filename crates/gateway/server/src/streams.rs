@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use tally_api::{
     Refusal, adopt_charter,
     pb::{self, replica_client::ReplicaClient, watches_client::WatchesClient},
@@ -18,7 +19,7 @@ use tokio::{
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Status, body::Body, codegen::http::Response};
+use tonic::{Code, Status, body::Body, codegen::http::Response};
 use tower::ServiceExt;
 
 use crate::{
@@ -32,6 +33,18 @@ const SLICE_BYTES_IN_PLACE: usize = 1 << 19;
 const QUEUED_SLICES: usize = 8;
 /// Well within the silence after which the machine leaves a feed.
 const TELL_OF_BYTES_EVERY: std::time::Duration = HICCUP.checked_div(2).unwrap();
+
+/// Why the gateway gets no blocks, if only the operator can mend that. The next slice clears it.
+pub(crate) type FeedAlarm = Arc<Mutex<Option<String>>>;
+
+fn alarm_for(replica: usize, status: &Status) -> Option<String> {
+    let replica = Peer::replica(replica as u32);
+    (status.code() == Code::Unimplemented).then(|| {
+        format!(
+            "it gets no blocks, since {replica} runs an older program: upgrade the replicas first"
+        )
+    })
+}
 
 /// One kind of stream. Each has its own connections, so that none waits behind another's bytes.
 struct Kind {
@@ -96,6 +109,7 @@ pub(crate) struct Streams {
     headers: Arc<HeaderChecker>,
     last_header: LastHeader,
     slices: Kind,
+    pub alarm: FeedAlarm,
     /// The machine ends no watch before its answer, which bounds them.
     interests: mpsc::UnboundedSender<pb::Interest>,
     offers: Kind,
@@ -121,6 +135,7 @@ impl Streams {
             inbox,
             headers: Arc::new(HeaderChecker::new(folder.keyring().clone())),
             slices,
+            alarm: FeedAlarm::default(),
             interests: mpsc::unbounded_channel().0,
             offers,
             offered: mpsc::unbounded_channel().0,
@@ -145,11 +160,17 @@ impl Streams {
             interest.opening = interest.opening.map(shown);
             self.tell(interest);
         }
+        let alarm = self.alarm.clone();
         self.slices.start(&self.inbox, stream, async move {
             let room = Arc::new(Semaphore::new(QUEUED_SLICES));
             let interests = UnboundedReceiverStream::new(queue);
-            let mut slices = client.watch(interests).await?.into_inner();
+            let opened = client.watch(interests).await.inspect_err(|status| {
+                let mut alarm = alarm.lock();
+                *alarm = alarm.take().or_else(|| alarm_for(replica, status));
+            });
+            let mut slices = opened?.into_inner();
             while let Some(slice) = slices.message().await? {
+                *alarm.lock() = None;
                 let mut bytes = 0;
                 if let Some(cut) = &slice.block {
                     adopt_charter(headers.keyring(), &cut.charter)?;
