@@ -58,6 +58,20 @@ In the simulation, `overload narrow pool N` offers N times 600 payments a second
 The times for 8 s are with `--scale 2`. With the scene's own scale a second has 30 taps, so its p99 is its slowest. A few taps take 1.0 to 1.1 s while claims are still queued, and the first two rows then fail. We did not trace those taps.
 At 4 and 10 times, the scene with deadlines of 8 s also ends before the last 100 and 2,600 claims.
 
+On processes, a pool of 200 proofs a second was offered N times its whole rate for 30 s, and then half of it. Figures are scaled to 1,000, for new wallets and then those of 0.6.0.
+Up to twelve networks shared one quiet machine, and only the two runs of N = 2 with 120 s were valid.
+
+| N | Deadline | Receipts a second in the worst 10 s | Calm after | Unpaid |
+|---|---|---|---|---|
+| 2 | 8 s | 934; 961 | 6; 7 s | 36; 37% |
+| 4 | 8 s | 928; 954 | 7; 7 s | 65; 65% |
+| 10 | 8 s | 961; 944 | 6; 6 s | 86; 85% |
+| 2 | 120 s | 948; 938 | 62; 85 s | None |
+| 4 | 120 s | 929; 921 | Not within 135 s | None; under 1% |
+| 10 | 120 s | 894; 897 | Not within 135 s | 51; 51% |
+
+No read failed, and no accepted payment was lost. The new wallets' audits were clean. The audit of 0.6.0, which excuses no overload, counted 1 late outcome at N = 4 and 32,857 at N = 10, both with 120 s.
+
 ## Where it does not meet the target
 
 A surge that fits its deadlines is not refused, so calm returns only when it has been worked off. At ten times the limit for 20 s with deadlines of 120 s, the simulation was still 14 s behind at 125 s after the fall.

@@ -12,4 +12,15 @@ That lane has two turns in seven while no job is shed, and the flood of reads ta
 
 **To try.** Give the spare turns to outcomes once they have waited a second. A flood of resends would then slow reads, which `a_flood_of_reads_and_resends_on_their_own_connection_delays_no_payment` bounds.
 
+**Since voids go last.** One valid run each on 32 quiet threads, so the difference may be noise. It is not mended.
+
+| | 0.6.0 | 86f39d5e |
+|---|---|---|
+| Reads that failed, of 280,000 a second: before the pause; in it | 53,000; 156,000 to 193,000 | 29,000; 194,000 to 199,000 |
+| Failed reads in all | 4.3 million | 5.4 million |
+| Late outcomes, by the clock | 11,697 | 26,319 |
+| Payments that were not paid | 0.012% | 0.014% |
+
+Almost nothing expires, so voids play no part. Reads already fail before the pause. The window on reads is new since 0.5.0, and is a suspect for the regression. We ran neither 0.5.0 nor a build without it.
+
 **Test.** Its case needs 32 quiet cores, and CI leaves it out.
