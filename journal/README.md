@@ -24,7 +24,7 @@ Every entry is listed below, by topic. [The bugs](bugs/README.md) have a page of
 
 ## Releases
 
-Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.0 is 71001ba, 0.4.0 is 675d7b9a and 0.5.0 is 8614a585.
+Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.0 is 71001ba, 0.4.0 is 675d7b9a, 0.5.0 is 8614a585 and 0.6.0 is f7f2eda3.
 
 ## The protocol
 
@@ -102,6 +102,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Clearing an outage's backlog in order of urgency](clearing-a-backlog.md)
 - [A generator that wakes less often](paced-generator.md)
 - [One datagram key for the gateways behind a balancer](zone-keys.md)
+- [The client as a state machine](client-machine.md)
+- [A cold payment in three datagrams](frugal-phones.md)
 
 ## The gateway
 
@@ -137,6 +139,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A standby writes its copies to its disk](standbys-on-disk.md)
 - [A window on reads](read-window.md)
 - [The lines share the pool](lines-share-the-pool.md)
+- [Watches, at the gateway](watches.md)
+- [Fewer batches in a large fleet](batches-in-a-fleet.md)
 
 ## The pool
 
@@ -158,6 +162,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [When all provers return at once](provers-return.md)
 - [One health rule, named time-outs, and one dispatcher](said-once-in-the-pool.md)
 - [Saying each thing once: what went, and why the target was missed](said-once.md)
+- [A failure takes no proof from a payment](voids-last.md)
+- [The pool refuses at once what it would not get to](pool-refuses-early.md)
+- [A quiet fleet](quiet-fleet.md)
 
 ## Replication
 
@@ -184,6 +191,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The country's evening on separate machines](three-regions.md)
 - [The country's evening, on a fleet that is sized by packets](country-again.md)
 - [A notary that is founded once, and compared for good](founded-notary.md)
+- [Cutting blocks for watches](replica-watches.md)
+- [A replica decides what it sends](replica-paces.md)
 
 ## State and storage
 
@@ -242,6 +251,11 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Simulating the real machines](simulating-the-machines.md)
 - [Version 2 in three zones](three-zones.md)
 - [Finding a payment by its id, and tracing a slow one](finding-payments.md)
+- [Where the time goes in 0.6.0, at full size](where-0.6.md)
+- [The table of where the time goes, from one command](the-table.md)
+- [A load that costs less than the servers](bulk-load.md)
+- [A simulation that can be overloaded](simulated-capacity.md)
+- [The stairs at full size, with watches and a quiet fleet](stairs-with-watches.md)
 
 ## Bugs
 

@@ -209,6 +209,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - cobalt-4: [A snapshot that holds 0.5.0 believes a retired notary](cobalt-4-snapshot-with-0.5.0-believes-a-retired-notary.md)
 - cobalt-5: [A move in which every replica is emptied retires no notary (open)](cobalt-5-move-by-emptying-every-replica-retires-no-notary.md)
 - coda-1: [A gateway with no backlog promises while another's is moving](coda-1-a-gateway-with-no-backlog-still-promises.md)
+- cold: [Cold phones stay unpaid after an overload has ended](cold-phones-stay-unpaid-after-an-overload.md)
 - core-1: [One flipped bit in the leader's checkpoint kept every other replica from being rebuilt](core-1-damaged-checkpoint-is-sent.md)
 - core-2: [One replica's wrong date, and then a restart, set the chain clock wrong for good](core-2-one-wrong-date-moves-the-chain-clock.md)
 - core-3: [An unreadable sector in the ledger or the log kept a replica from ever starting](core-3-unreadable-sector-is-not-repaired.md)
@@ -513,6 +514,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - porter-10: [An idle dispatcher's share kept provers from the longer queue](porter-10-idle-dispatchers-share-keeps-provers-from-the-longer-queue.md)
 - promise-2: [The Helm chart kept accepted payments in memory](promise-2-chart-keeps-accepted-payments-in-memory.md)
 - promise-3: [An uneven loss of provers expired accepted payments](promise-3-an-uneven-loss-of-provers.md)
+- provers: [A heal left the pool without provers for 2 s](provers-called-from-a-dispatcher-not-yet-heard.md)
 - purse-1: [`cancel` missed a new try that waited before it was dated](purse-1-cancel-misses-a-try-that-waits-first.md)
 - purse-1: [Commands outlasted `--timeout` while the provers or the replicas were down](purse-1-time-outs-overrun.md)
 - purse-2: [A lost cancel hid behind an older void](purse-2-lost-cancel-hides-behind-an-older-void.md)
@@ -659,6 +661,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - surge-6: [Promised payments ran up their account's clock](surge-6-promised-payments-run-up-their-accounts-clock.md)
 - surge-7: [Later jobs passed accepted chains that had moved](surge-7-later-jobs-pass-chains-that-have-moved.md)
 - surge-8: [Long chains were promised more than their share could prove](surge-8-long-chains-are-promised-too-much.md)
+- tansy-1: [Provers refused an honest `tier add` of a wallet of 0.5.0](tansy-1-provers-refuse-an-old-wallets-tier-add.md)
+- tansy-2: [Under a fee, a stolen till can empty the account (open)](tansy-2-stolen-till-empties-the-account-through-fees.md)
 - teller-1: [A keyless `pay --again` that was cut off and run again paid twice](teller-1-repeat-of-a-cut-off-again-pays-twice.md)
 - teller-2: [After a change of rulebook, a device that proves for itself waited for the pool](teller-2-new-rulebook-stops-a-device-from-proving.md)
 - teller-3: [One pause during a proof made a running wallet stop proving on the device](teller-3-one-pause-in-a-proof-ends-proving-on-the-device.md)
@@ -674,6 +678,14 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - tests-5: [A restore listed block 0 as held by an archive that had no block](tests-5-restore-lists-a-block-that-it-lacks.md)
 - tests-6: [A replica ended in a resume if its program's file had been replaced](tests-6-replica-ends-once-its-program-is-replaced.md)
 - theft-1: [A thief who rotates first keeps a plain account (open)](theft-1-thief-who-rotates-first-keeps-the-account.md)
+- thyme-1: [A payout paid the rows that a column marked as owing](thyme-1-payout-pays-rows-that-a-column-marks-as-owing.md)
+- thyme-2: [Slow disks prevented any election](thyme-2-slow-disks-prevent-any-election.md)
+- thyme-3: [A monitor that leaked connections ended every replica](thyme-3-leaked-connections-end-every-replica.md)
+- thyme-4: [A webhook's backlog never drained](thyme-4-webhook-backlog-never-drains.md)
+- thyme-6: [A full disk raised a false alarm of damage](thyme-6-full-disk-is-called-damage.md)
+- thyme-7: [A quotation mark after a space dropped every memo](thyme-7-quotation-mark-after-a-space-drops-every-memo.md)
+- thyme-8: [A pair's follower ran out of ports](thyme-8-follower-runs-out-of-ports.md)
+- thyme-9: [A rebuild behind a deep buffer moved the lead](thyme-9-a-rebuild-behind-a-deep-buffer-moves-the-lead.md)
 - tide-1: [Twins-2 still showed if the claim just below the payment had no quote](tide-1-payment-on-an-unquoted-claim-is-accepted.md)
 - tide-2: [A standby dropped a dead gateway's accepted job when another gateway came back](tide-2-standby-puts-back-a-last-copy.md)
 - tide-3: [A burst of short chains was promised more than the pool could prove](tide-3-short-chains-are-promised-too-much.md)
@@ -758,3 +770,6 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - warden-1: [`--finish` after a cut-off first step, and stolen nodes that lie](warden-1-finish-and-stolen-nodes.md)
 - watch-1: [A watcher passed over a note that came before its rotation](watch-1-note-before-its-rotation.md)
 - withdraw-1: [A new account whose only note is over its cap cannot withdraw a request](withdraw-1-new-account-over-its-cap-cannot-withdraw.md)
+- yarrow-1: [`tally up` exited once a node had been issued for another host](yarrow-1-up-exits-after-a-node-is-issued-for-another-host.md)
+- yarrow-3: [A payment above its payee's caps was stranded](yarrow-3-payment-above-the-caps-is-stranded.md)
+- yarrow-5: [A scaler could not be retired](yarrow-5-scaler-cannot-be-retired.md)

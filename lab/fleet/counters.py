@@ -33,8 +33,7 @@ def machine(disk: Path) -> dict[str, float]:
         for names, values in zip(rows[::2], rows[1::2], strict=True)
     }
     free_kb = int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0])
-    # The busiest interface and disk count, since a tunnel's or a volume's bytes pass through two.
-    links = [line.partition(":")[2].split() for line in lines("/proc/net/dev")[2:]]
+    # The busiest disk counts, since a volume's time is also its device's.
     disks = [line.split() for line in lines("/proc/diskstats")]
     return {
         "busy": round(sum(ticks) - idle - stolen, 2),
@@ -43,12 +42,14 @@ def machine(disk: Path) -> dict[str, float]:
         "disk_busy": max((int(it[12]) for it in disks), default=0) / 1000,
         "free_mb": free_kb >> 10,
         "disk_free_mb": shutil.disk_usage(disk).free >> 20,
-        **{
-            name: max(int(link[column]) for link in links)
-            for name, column in (("received_bytes", 0), ("sent_bytes", 8), ("sent_packets", 9))
-        },
         **{it: int(tables[table][it]) for table, its in PROTOCOL_COUNTERS.items() for it in its},
     }
+
+
+def interfaces() -> dict[str, dict[str, int]]:
+    """The bytes that each has received and sent."""
+    rows = [line.replace(":", " ").split() for line in lines("/proc/net/dev")[2:]]
+    return {way: {it[0]: int(it[at]) for it in rows} for way, at in (("received", 1), ("sent", 9))}
 
 
 def processes(program: Path, net: Path) -> list[Process]:

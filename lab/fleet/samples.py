@@ -35,6 +35,7 @@ def record(program: Path, net: Path, out: Path) -> None:
             sample = {
                 "at": at,
                 "machine": counters.machine(operator),
+                "interfaces": counters.interfaces(),
                 "threads": counters.threads(running),
                 "processes": {
                     f"{it.node} {it.path.name}": counters.times(it) for it in running if it.node
