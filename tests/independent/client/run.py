@@ -82,7 +82,7 @@ def is_offered(scenario: Scenario, options: Options) -> bool:
     """No rotation suits both a prover of release 0.5.0 and a later one."""
     opening = (options.network / "operator/opening").read_bytes()
     rulebook = uint(Change.RULEBOOK, 1) + FIRST_RULEBOOK
-    began_new = any(uint(release, 2) + rulebook in opening for release in (RELEASE, RELEASE + 1))
+    began_new = any(uint(release, 2) + rulebook in opening for release in (6, RELEASE))
     return scenario is not scenarios.rotate_key or began_new or (options.out / UPGRADED).exists()
 
 

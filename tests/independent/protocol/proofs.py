@@ -13,7 +13,7 @@ BATCH, DIRECTIVE = b"\1", b"\2"
 REVOKE, UPGRADE, RESTORED, CHARTER, CONTROL, PERMIT = (uint(kind, 1) for kind in range(6))
 AMEND, OFFICERS_PERMIT = b"\6", b"\7"
 FREEZE, UNFREEZE, CEILING, REQUIRE_PERMITS = (uint(kind, 1) for kind in range(4))
-RELEASE = 6
+RELEASE = 7
 # Serial 1, and two rules: leaps end no reclaim window, and the bond.
 FIRST_RULEBOOK = (
     uint(1, 4) + uint(2, 4) + uint(0, 1) + uint(1, 1) + uint(86_400_000, 8) + uint(8, 2)
