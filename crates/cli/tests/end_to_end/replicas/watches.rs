@@ -193,10 +193,12 @@ async fn only_a_gateway_of_the_least_release_or_later_may_watch() {
 async fn a_network_that_has_shut_release_6_out_serves_headers_and_no_whole_feed() {
     let replicas = Replicas::start().await;
     let mut service = replicas.service(replicas.roles().await[0]);
+    // Replicas serve before the register's opening has committed.
+    let refusal = async || service.accounts(AccountsRequest::default()).await.err();
+    let accounts = eventually("the register has shut release 6 out", refusal).await;
     let mut request = FollowRequest::default();
     let whole = service.follow(request.clone()).await.unwrap_err();
-    let accounts = service.accounts(AccountsRequest::default()).await;
-    let codes = [whole.code(), accounts.unwrap_err().code()];
+    let codes = [whole.code(), accounts.code()];
     assert_eq!(codes, [Code::FailedPrecondition; 2]);
     request.headers_only = true;
     let mut headers = service.follow(request).await.unwrap().into_inner();
