@@ -48,7 +48,7 @@ impl Shutouts {
     pub(crate) fn follow(&mut self, before: &Policy, after: &Policy, is_own: bool, clock_ms: u64) {
         let is_let_in = |key: &SignerKey| names(after, key) && !names(before, key);
         let is_put_out = |key: &&SignerKey| is_own && !names(after, key);
-        (self.removed).retain(|(key, at_ms)| clock_ms <= *at_ms || !is_let_in(key));
+        (self.removed).retain(|(key, at_ms)| clock_ms < *at_ms || !is_let_in(key));
         for key in keys_of(before).filter(is_put_out) {
             self.removed.retain(|it| it.0 != *key);
             self.removed.push((*key, clock_ms));

@@ -149,3 +149,14 @@ fn a_rotation_is_made_again_through_several_losses_and_the_phrase_still_finds_it
         }
     }
 }
+
+#[test]
+fn a_key_that_was_let_in_again_at_once_is_left_alone() {
+    let mut world = World::new();
+    let [mut owner, _] = world.open_with_partner();
+    world.order(&mut owner, "out", set(without(&["clerk"])));
+    world.order(&mut owner, "in", set(with_partner()));
+    world.finish(&mut [&mut owner]);
+    assert!(matches!(owner.outcome("in"), Some(Ok(_))));
+    assert_eq!(owner.lost_shutout(), None);
+}
