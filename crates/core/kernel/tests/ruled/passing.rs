@@ -198,3 +198,74 @@ fn a_fee_is_due_on_all_that_is_kept_and_what_was_allowed_before_has_the_same_eff
     shop.commit(part, 1).unwrap();
     assert_eq!(books(&shop), (998 + 197, 100));
 }
+
+/// Every pair of one note in and one note out, each above both caps.
+#[test]
+fn what_passes_the_caps_ends_where_its_payer_could_have_sent_it() {
+    for shop in plain_and_ruled() {
+        let people = [&shop.own, &shop.customer, &shop.collector()];
+        let reclaim = |sender: &Person| {
+            Condition::Reclaimable(Reclaim {
+                sender: sender.address.account,
+                from: Moment::Clock(0),
+            })
+        };
+        let hold = Condition::Hold(Hold {
+            opens_ms: 0,
+            expires_ms: DAY_MS,
+            is_cancellable: true,
+        });
+        let (own, theirs) = (reclaim(people[0]), reclaim(people[1]));
+        let change = Condition::Change { hold: 7 };
+        let mut notes = Vec::new();
+        for to in people {
+            for condition in [Condition::Final, own, theirs, hold, change] {
+                let addresses = people.map(|it| Some(it.address));
+                for return_address in addresses.into_iter().chain([None]) {
+                    let note = Note {
+                        condition,
+                        return_address,
+                        ..to.note(LARGE)
+                    };
+                    notes.push((to, note));
+                }
+            }
+        }
+        let (account, mut allowed) = (shop.own.address.account, 0);
+        for ((_, input), (to, output)) in
+            (notes.iter()).flat_map(|input| notes.iter().map(move |output| (input, output)))
+        {
+            for amount in [LARGE - 101, LARGE - 100, LARGE, LARGE + 1] {
+                let made = Note {
+                    amount,
+                    ..output.clone()
+                };
+                let draft = shop.passing(OWNER, std::slice::from_ref(input), &[(to, made)]);
+                let (honest, tiers) = (shop.sign(draft.clone(), OWNER.1), None);
+                let Ok(signed) = honest.or_else(|_| shop.sign(Draft { tiers, ..draft }, OWNER.1))
+                else {
+                    continue;
+                };
+                if shop.execute(&signed).is_err() {
+                    continue;
+                }
+                allowed += 1;
+                let goes_back = amount == LARGE && input.return_address == Some(to.address);
+                assert!(
+                    input.recipient == account
+                        && matches!(
+                            input.condition,
+                            Condition::Final | Condition::Reclaimable(_)
+                        )
+                        && (output.condition, output.return_address) == (Condition::Final, None)
+                        && (goes_back || output.recipient == account)
+                        && signed.witness.new.balance + amount == 1000 + LARGE
+                        && (1000..=1100).contains(&signed.witness.new.balance),
+                    "{input:?} became {amount} in {output:?}"
+                );
+            }
+        }
+        // Of each of three conditions: two amounts to itself with four return addresses, and two ways back.
+        assert_eq!(allowed, 3 * (2 * 4 + 2));
+    }
+}
