@@ -37,7 +37,7 @@ Upgrading only from 0.6.0 ends the case with 0.5.0, since 0.6.0 has written its 
 
 **Deleted.** The old place was barred to 0.5.0 only once most replicas had moved, since that release might serve beside this one. It is now barred as it is retired. The bar stays, for snapshots that hold 0.5.0. Reports no longer have the two fields that only 0.4.0 read.
 
-**Cost.** An empty replica beside a bare mount point stays out, where it used to join on its peers' word. It then counts as down. The first form of the test found that: restarted together with it, the other two waited for it.
+**Cost.** An empty replica beside a bare mount point stays out, where it used to join on its peers' word. It then counts as down. The first form of the test found that: restarted together with it, the other two waited for it. [rowan-2](rowan-2-empty-store-keeps-a-replaced-disk-out.md) has since confined that to a move.
 
 **A wrong guess.** At first any place without a note kept an empty disk out. `after_a_recorded_loss_one_replica_can_be_wiped_while_the_others_restart` then failed. By reading, its network is killed before any replica has left a note, so the empty one waited for a note and the others waited for it. A founded place without notes now counts only if a peer names another.
 

@@ -494,6 +494,7 @@ impl Recovery {
             terms: self.record.terms.clone(),
             knows_the_notary: self.has_seen_a_tip(),
             notary: self.notary.clone(),
+            has_former_notary: !self.former_notaries().is_empty(),
             notarized: self.notarized,
             claimed_chain: self.newest_chain(),
         }
@@ -629,9 +630,10 @@ impl Recovery {
     /// turn, nobody would retire it, and a rollback to before the move would be served.
     fn would_forget_the_notary(&self) -> bool {
         let would_be_new = self.record.origin == Origin::Lost && self.contents != Contents::Damaged;
-        // A network that has only just begun has no notes yet.
+        // A store that is lost or not mounted is no move, and a network that has just begun has no notes yet.
         let knows_another = |it: &Report| {
-            it.knows_the_notary && it.is_kept && (self.is_empty || it.notary != self.notary)
+            let is_moving = it.notary != self.notary || self.is_empty && it.has_former_notary;
+            it.knows_the_notary && it.is_kept && is_moving
         };
         would_be_new && self.is_unused && self.peers.any(knows_another)
     }

@@ -25,6 +25,8 @@ pub struct Report {
     pub knows_the_notary: bool,
     /// Where its settings say that the notary is.
     pub notary: String,
+    /// Its disk may name an earlier place, which it has yet to retire.
+    pub has_former_notary: bool,
     /// The height of the last tip that it has written there, or 0.
     pub notarized: u64,
 }

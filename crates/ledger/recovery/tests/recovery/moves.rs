@@ -1,7 +1,8 @@
 //! One replica's machine, while the notary moves.
 
+use tally_api::pb::Disk;
 use tally_recovery::{
-    Contents, Found, Head, Origin, Output, Record, Recovery, Report, Reports, Tip, Visit,
+    Contents, Found, Head, Origin, Output, Phase, Record, Recovery, Report, Reports, Tip, Visit,
 };
 
 fn start(record: Record, place: &str) -> Recovery {
@@ -86,4 +87,36 @@ fn a_place_that_is_left_while_an_earlier_one_cannot_be_retired_is_retired_too() 
     assert_eq!(machine.former_notaries(), ["a"]);
     machine.handle_retired("a");
     assert_eq!(last_saved(&mut machine), having_used("c"));
+}
+
+#[test]
+fn an_empty_disk_beside_an_empty_notary_stays_out_only_in_a_move() {
+    // The place that the peers have used, the one that they name now, and whether they run 0.6.0.
+    for (used, named, is_release_6, joins) in [
+        ("here", "here", false, true),
+        ("old", "old", false, false),
+        ("old", "here", false, false),
+        ("old", "here", true, false),
+    ] {
+        let mut disk = Disk::from(&Report {
+            phase: Phase::Running,
+            voters: 0b111,
+            ..start(having_used(used), named).report()
+        });
+        disk.has_former_notary.take_if(|_| is_release_6);
+        let peer = Some(Report::from(&disk));
+        let found = Found {
+            record: Record::default(),
+            contents: Contents::Nothing,
+            has_usable_log: false,
+            is_notary_own: false,
+            notary: "here".to_owned(),
+        };
+        let mut machine = Recovery::new(0, found);
+        machine.handle_look(Ok(None));
+        machine.handle_peers(Reports([(1, peer.clone()), (2, peer)].into()));
+        let mut outputs = std::iter::from_fn(|| machine.poll_output());
+        let opens = outputs.any(|it| matches!(it, Output::OpenLog { .. }));
+        assert_eq!(opens, joins, "{used}, {named}");
+    }
 }
