@@ -16,6 +16,8 @@ use crate::{Generation, Key, PolicyTerms};
 pub struct Shutouts {
     /// Each key that this device has taken out of the policy, with the chain clock of that block.
     removed: Vec<(SignerKey, u64)>,
+    /// The chain clock of the last policy that they were compared with.
+    followed_ms: u64,
     /// The last order that removes them again, and the only policy that it may replace.
     pub(crate) removal: Option<(Key, Hash)>,
     /// The rotation that had brought in this device's key before the last loss.
@@ -40,6 +42,7 @@ fn names(policy: &Policy, key: &SignerKey) -> bool {
 impl Shutouts {
     pub(crate) const NONE: Self = Self {
         removed: Vec::new(),
+        followed_ms: 0,
         removal: None,
         rotation: None,
     };
@@ -52,6 +55,16 @@ impl Shutouts {
         for key in keys_of(before).filter(is_put_out) {
             self.removed.retain(|it| it.0 != *key);
             self.removed.push((*key, clock_ms));
+        }
+        if !self.removed.is_empty() {
+            self.followed_ms = clock_ms;
+        }
+    }
+
+    /// Release 0.6.0 may have used the file, and read the policy of `set_ms` without following it.
+    pub(crate) fn catch_up(&mut self, present: &Policy, set_ms: u64) {
+        if set_ms > self.followed_ms {
+            (self.removed).retain(|(key, at_ms)| set_ms < *at_ms || !names(present, key));
         }
     }
 

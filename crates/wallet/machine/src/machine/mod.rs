@@ -148,6 +148,10 @@ impl Wallet {
         if !saved.cancels.is_empty() {
             core.watched.get_or_insert_default().cancels.sent = saved.cancels;
         }
+        if let Some(rules) = &core.progress.rules {
+            let set_ms = saved.succession.policy_set_ms();
+            saved.succession.shutouts.catch_up(&rules.policy, set_ms);
+        }
         core.set_succession(saved.succession);
         for position in saved.consumed_ahead {
             core.notes.consume_ahead(position);

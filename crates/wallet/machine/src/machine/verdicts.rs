@@ -168,7 +168,12 @@ impl Step<'_> {
                 }
             }
         }
-        for open in self.work.orders.in_order(unsaved) {
+        for mut open in self.work.orders.in_order(unsaved) {
+            // Release 0.6.0 would set it over any newer policy. A later run of this one orders it anew.
+            let removal = self.core.succession().shutouts.removal.as_ref();
+            if removal.is_some_and(|it| it.0 == open.order.key) && !open.limit.ends_in_a_void() {
+                open.limit = Limit::Withdrawn;
+            }
             self.save(Change::Ordered(open));
         }
     }

@@ -1,11 +1,11 @@
 //! What a wallet does again after a loss of blocks, so that a thief stays out.
 
 use tally_kernel::{Forbidden, Power, Role};
-use tally_wallet_machine::{Action, PolicyTerms};
+use tally_wallet_machine::{Action, PolicyTerms, Shutouts, Wallet};
 
 use crate::{
     policies::{CLERK, PARTNER, forbidden, member, set, shop},
-    world::{Device, SECOND, World, key},
+    world::{Device, Fate, SECOND, World, key},
 };
 
 impl World {
@@ -159,4 +159,63 @@ fn a_key_that_was_let_in_again_at_once_is_left_alone() {
     world.finish(&mut [&mut owner]);
     assert!(matches!(owner.outcome("in"), Some(Ok(_))));
     assert_eq!(owner.lost_shutout(), None);
+}
+
+#[test]
+fn a_key_that_was_let_in_again_while_release_6_had_the_file_is_left_alone() {
+    let mut world = World::new();
+    let [mut owner, _] = world.open_with_partner();
+    let (out, again) = (set(without(&["clerk"])), set(with_partner()));
+    world.try_order(&mut owner, "out", out).unwrap();
+    let untouched = owner.store.saved().succession.shutouts;
+    world.try_order(&mut owner, "in", again).unwrap();
+    let mut saved = owner.store.saved();
+    saved.succession.shutouts = untouched;
+    assert_eq!(
+        Wallet::load(world.chain.genesis(), saved).lost_shutout(),
+        None
+    );
+}
+
+#[test]
+fn a_lost_removal_outlasts_a_newer_policy_and_a_restart() {
+    let mut world = World::new();
+    let [mut owner, mut partner] = world.open_with_partner();
+    let height = world.chain.tip().height;
+    let (clerk, till) = (set(without(&["clerk"])), set(without(&["till"])));
+    world.try_order(&mut owner, "clerk", clerk).unwrap();
+    world.lose_to(height, &mut [&mut owner, &mut partner]);
+    world.try_order(&mut partner, "till", till).unwrap();
+    world.catch_up(&mut owner);
+    let both = set(without(&["clerk", "till"]));
+    assert_eq!(owner.restarted().lost_shutout(), Some(both));
+}
+
+#[test]
+fn an_unfinished_removal_is_made_anew_by_a_later_run_and_never_by_release_6() {
+    for is_release_6 in [false, true] {
+        let mut world = World::new();
+        let [mut owner, mut partner] = world.open_with_partner();
+        let height = world.chain.tip().height;
+        let (clerk, till) = (set(without(&["clerk"])), set(without(&["till"])));
+        world.try_order(&mut owner, "clerk", clerk).unwrap();
+        world.lose_to(height, &mut [&mut owner, &mut partner]);
+        owner.spoil_attempts(1, || Fate::Swallow);
+        world.order_shutout(&mut owner, "again");
+        world.run(1, &mut [&mut owner]);
+        assert_eq!(owner.outcome("again"), None);
+        let mut later = owner.restarted();
+        if is_release_6 {
+            let mut saved = owner.store.saved();
+            saved.succession.shutouts = Shutouts::default();
+            later.wallet = Wallet::load(world.chain.genesis(), saved);
+            world.try_order(&mut partner, "till", till).unwrap();
+            world.try_pay(&mut later, "rent", 1).unwrap();
+        } else {
+            world.shut_out_again(&mut later, "anew");
+        }
+        let gone = if is_release_6 { "till" } else { "clerk" };
+        let terms = PolicyTerms::of(&later.rules().unwrap().policy);
+        assert_eq!(terms, without(&[gone]));
+    }
 }
