@@ -18,6 +18,8 @@ That is a queue of one proof's time, about 200 ms, whereas a wallet is told that
 The queue includes voids, so they excuse their own delay. Each such second adds one second, and never starts the 60 s again.
 A run with no overload of the pool should therefore not be passed on `unresolved_payments` alone: look at `failed_lag` too. A stricter audit would stop the clock only while wallets are told that the pool is full.
 
+**The audit was then tightened to that:** the clock stops only in seconds that end with over five jobs queued for each slot, which is the gateways' own second. Voids still count, since a pool that is full of them has no room either.
+
 ## Looser
 
 | Test | Change | Verdict |

@@ -16,6 +16,8 @@ const FINAL_GRACE_MS: i64 = 60_000;
 const LONGEST_PAUSE_MS: i64 = 30_000;
 /// A ledger whose next block is this late is down, and no wallet can learn anything from it.
 const OUTAGE_MS: i64 = 750;
+/// A pool is full with a longer queue than this, which takes it a second. Gateways then tell wallets so.
+const FULL_JOBS_A_SLOT: u64 = 5;
 
 pub(super) struct Deadline {
     /// When the ledger could first have told the wallet.
@@ -103,11 +105,12 @@ fn end_of_grace(stops: &[Range<i64>], start: i64, grace_ms: i64) -> i64 {
     end
 }
 
-/// The seconds that ended with more jobs queued than slots. A pool with no prover is down, and not full.
+/// The seconds that ended so. A pool with no prover is down, and not full.
 fn times_with_a_full_pool(record: &Record) -> Vec<Range<i64>> {
     let mut times = Vec::<Range<i64>>::new();
     for (second, from) in record.servers.iter().zip((0..).step_by(1000)) {
-        if second.slots_serving > 0 && second.queued > second.slots_serving.into() {
+        let room = FULL_JOBS_A_SLOT * u64::from(second.slots_serving);
+        if room > 0 && second.queued > room {
             let from_before = times.pop_if(|it| it.end == from).map(|it| it.start);
             times.push(from_before.unwrap_or(from)..from + 1000);
         }
@@ -208,7 +211,8 @@ mod tests {
             (0, 10, [0..5, 70..200], 70_000),
             (0, 10, [0..40, 0..0], 100_000),
             (0, 10, [0..40, 50..60], 110_000),
-            (0, 100, [0..40, 0..0], 70_000),
+            (0, 19, [0..40, 0..0], 100_000),
+            (0, 20, [0..40, 0..0], 70_000),
             (0, 0, [0..40, 0..0], 70_000),
             (1, 10, [0..40, 0..0], 70_000),
         ] {
