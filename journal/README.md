@@ -256,6 +256,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A load that costs less than the servers](bulk-load.md)
 - [A simulation that can be overloaded](simulated-capacity.md)
 - [The stairs at full size, with watches and a quiet fleet](stairs-with-watches.md)
+- [Testing watches, the pacer and the upgrade from 0.6.0](testing-watches.md)
+- [Testing payments above the caps, voids that wait, and the two fixes for lost blocks and moved stores](testing-caps-and-voids.md)
+- [The tests that changed after 0.6.0: which are looser](changed-tests-0.7.md)
 
 ## Bugs
 

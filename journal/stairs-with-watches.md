@@ -170,6 +170,18 @@ These are the servers' own counts, in all, for some of the seconds.
 | Sessions | 480,000 of the fleet's 1.1 million packets a second at 30,000. 107,000 were there before the first tap, with 100,000 listeners | Not looked at yet. It is the largest item, and partly the generator's way of spreading warm phones' calls thinly over every gateway |
 | Copies | 4% of what reached the log at 30,000 was rejected, and 7% at 70,000. The workload duplicates 1%. Over the run, 11.7% of the proofs were wasted | Probably frugal phones, which copy a call after a silence of 30 to 70 ms. Hosts here stall for that long. Not confirmed |
 
+## One machine, beside 0.6.0
+
+`tally bench workloads/cold-evening.toml --until 30 --set give_up_s=6`, three runs of each in turn on 32 quiet threads, at 16,500 transactions a second. Every audit was clean.
+
+| | f7f2eda3 | 6f2354f6 |
+|---|---|---|
+| Cold p50, ms | 371; 366; 364 | 369; 382; 369 |
+| Cold p99, ms | 530; 526; 522 | 528; 557; 527 |
+| Servers' µs a transaction | 348; 347; 321 | 326; 323; 315 |
+
+The second run of the new program was invalid, and its host withheld the most. So a small network is as quick as it was, within about 5 ms, and a little cheaper.
+
 ## Wrong guesses
 
 - We feared most that the pacer would throttle reads on noisy hosts. A model had shown that it would, it was mended before this run, and here it held.

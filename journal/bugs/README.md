@@ -275,6 +275,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - fjord-4: [With no checkpoint yet, a replica's own first amendment counts as the operator's order, and the clock leaps past accepted payments](fjord-4-replicas-own-first-amendment-counts-as-the-operators-order-and-the-clock-leaps.md)
 - flow-1: [A payment was accepted while a sent ancestor had a rival](flow-1-sent-child-forgets-its-parents-rival.md)
 - flow-2: [A standby kept the descendants of a job that had lost](flow-2-standby-keeps-the-descendants-of-a-lost-job.md)
+- gateway: [A gateway that was upgraded before the replicas gave no reason](gateway-upgraded-first-gives-no-reason.md)
 - gateway-1: [Any account holder could abort a quiet gateway](gateway-1-late-jobs-abort-the-gateway.md)
 - gateway-2: [A longer patience was accepted and ignored](gateway-2-longer-patience-is-accepted-and-ignored.md)
 - gateway-3: [An accepted child was dropped while a control held its parent](gateway-3-accepted-child-dropped-under-a-control.md)
@@ -605,6 +606,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - rollout-14: [A resume freezes again an account that was unfrozen before the upgrade](rollout-14-resume-freezes-again-what-0.4.0-unfroze.md)
 - rollout-15: [While the notary is down, a folder that remembers a lost issue can freeze and revoke nothing](rollout-15-freeze-waits-for-the-notary-behind-a-lost-issue.md)
 - rollout-16: [`backup resume --force` never finishes if the lost blocks issued a key](rollout-16-forced-resume-hangs-on-a-lost-issue.md)
+- rowan-1: [A wallet removed a key that had been let in again, with no loss of blocks](rowan-1-key-that-was-let-in-again-is-removed.md)
+- rowan-2: [An empty store kept a replaced disk out, and one more restart stopped payments](rowan-2-empty-store-keeps-a-replaced-disk-out.md)
+- rowan-3: [0.6.0 went on with a removal that was being made again, and gave a removed key its power back](rowan-3-redone-removal-is-resumed-by-0.6.0.md)
 - seal-1: [A copy of the operator's folder that missed a change of keys](seal-1-a-copy-that-missed-a-change.md)
 - seal-4: [`--never-ran` on a running network leaves a leave to begin it](seal-4-never-ran-leaves-a-leave.md)
 - seal-6: [The operator's wrong date locks wallets out, or expires certificates](seal-6-operators-wrong-date.md)
