@@ -25,7 +25,7 @@ A run with no overload of the pool should therefore not be passed on `unresolved
 | Test | Change | Verdict |
 |---|---|---|
 | Dispatcher: those in `promises.rs` that use `checked` | Every job now says that it has moved, so none is refused early | The assertions are the same, but none of those tests meets the early refusal, which ordinary jobs do. Run without the mark, 7 of the file's 25 tests fail, because their gateway promises jobs that were refused. With a gateway that does not, 23 pass, and two ask for the quote of a job that was refused. So no promise broke, but the suite should run both ways |
-| Client: `a_ping_that_fell_due_during_suspend_goes_out_soon_after_it` | Replaced by a test of the sum that finds a suspension | Nothing now checks that the ping then goes out, since no test calls `handle_suspension` |
+| Client: `a_ping_that_fell_due_during_suspend_goes_out_soon_after_it` | Split: one test of the sum that finds a suspension, and one under the old name, in which the machine pings at once after an hour's suspension, and on time without one | No test checks that the driver's timer looks at the wall clock every 5 s and tells the machine |
 | Pool: `voids_are_proved_within_a_minute_in_a_pool_that_payments_fill` | Replaced: voids get no proof while the pool is full, and all are proved within 30 s of room | It follows the changed promise. It has a third of the voids |
 | Pool: `a_void_on_which_a_payment_is_built_waits_as_that_payment` | Payments fill the pool, where voids did | Its limit is now the payment's own wait, and was three proofs. It also checks that another void still waits |
 | Gateway: `batches_are_few_and_no_proof_misses_its_block_for_that` | A cold account may miss its block by 5 ms more | The price of fetching its row. A known account has the old limit |

@@ -2,4 +2,5 @@
 
 mod frugal;
 mod races;
+mod suspension;
 mod world;
