@@ -56,3 +56,7 @@ After a flood of 50 s, four wallets of 0.6.0 heard `failed` within 8 s of the po
 These all served again: each disk replaced in turn, with a store and with none; a power cut with one disk lost; one replica or all restored from a saved backup; a disk lost in the upgrade from 0.6.0; and `tally up` with a wiped replica, also in a folder that had been moved.
 
 **An empty store, one replaced disk and one restart stopped payments,** where 0.6.0 went on: [rowan-2](bugs/rowan-2-empty-store-keeps-a-replaced-disk-out.md), mended.
+
+## After the three fixes
+
+The cases of rowan-2, of rowan-3 and of rowan-1 under 0.6.0 were played again on processes, with the five of walnut and the first series of rotations. Each bug was gone, and the other results were the same.
