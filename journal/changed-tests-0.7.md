@@ -19,6 +19,7 @@ The queue includes voids, so they excuse their own delay. Each such second adds 
 A run with no overload of the pool should therefore not be passed on `unresolved_payments` alone: look at `failed_lag` too. A stricter audit would stop the clock only while wallets are told that the pool is full.
 
 **The audit was then tightened to that:** the clock stops only in seconds that end with over five jobs queued for each slot, which is the gateways' own second. Voids still count, since a pool that is full of them has no room either.
+The model that had found the gap read that change, and found it within what was allowed. One valid run of `rush.toml` was clean under it, with 108,022 outcomes late by the clock.
 
 ## Looser
 
