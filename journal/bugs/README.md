@@ -464,6 +464,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - peak-2: [Twins of a short chain make its accepted payment expire](peak-2-twins-expire-an-accepted-payment.md)
 - peak-3: [After an outage, a wallet sleeps about as long again before it learns its outcome](peak-3-wallet-sleeps-after-an-outage.md)
 - peak-4: [A reply names an older charter than its header needs](peak-4-reply-names-too-old-a-charter.md)
+- phone: [A phone forgot a gateway that a charter had added](phone-forgets-an-added-gateway.md)
 - phone-1: [`--timeout` cut off a transaction that was still being sent](phone-1-timeout-cuts-a-slow-upload.md)
 - phone-2: [With no signal, some commands waited two or three time-outs](phone-2-timeout-counts-several-times.md)
 - phone-3: [`--on-device` asked the pool in silence when its proof was late](phone-3-on-device-asks-the-pool-in-silence.md)

@@ -92,6 +92,11 @@ impl Storage {
         }
     }
 
+    /// For one that began with more than the phone has stored.
+    pub fn mark_changed(&mut self) {
+        self.changed = true;
+    }
+
     fn set<T: PartialEq>(&mut self, field: fn(&mut Learned) -> &mut T, value: T) {
         let field = field(&mut self.learned);
         self.changed |= *field != value;

@@ -99,6 +99,7 @@ impl Client {
                 .driver()
                 .store(|it, machine| it.learned(machine.known()).clone());
             let next = Self::phone_over(&amended, learned.unwrap_or_default(), sockets.clone());
+            next.0.driver().store(|it, _| it.mark_changed());
             next.expect_money(self.0.driver().read(|it, _| it.expects_money()));
             _ = renewal.successor.set(next);
         }

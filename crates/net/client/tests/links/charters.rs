@@ -5,13 +5,13 @@ use rustls::{
     pki_types::{CertificateDer, UnixTime, pem::PemObject},
 };
 use tally_api::{Answer, Call, Cause, Refusal, Response};
-use tally_client::{Client, Trust};
+use tally_client::{Client, Gateways, Trust};
 use tally_node::{
     Certificate, CertificateAuthority, ClientFile, Peer, serve_public,
     testing::{TestAuthority, loopback_listener},
 };
 use tally_protocol::{
-    Attestation, Charter, Directive, Header, SignedHeader,
+    Attestation, Charter, Directive, Header, ListedGateway, SignedHeader,
     hpke::SealingSecret,
     testing::{TestNetwork, key},
 };
@@ -156,4 +156,28 @@ async fn a_reply_is_passed_on_with_the_charter_that_it_names() {
 #[tokio::test]
 async fn a_reply_is_not_passed_on_if_its_charter_cannot_be_had() {
     assert_eq!(relay_a_new_header(1, false).await, Err(Cause::Unavailable));
+}
+
+#[tokio::test]
+async fn a_phone_stores_the_charter_that_changes_its_gateways() {
+    let network = TestNetwork::default();
+    let gateways = Gateways::of(&ClientFile {
+        version: 1,
+        keyring: network.keyring(),
+        authority_pem: TestAuthority::new().certificate_pem().into(),
+        gateways: vec!["127.0.0.1:1".into()],
+        gateway_keys: Vec::new(),
+    });
+    let phone = Client::phone(&gateways.unwrap(), Default::default());
+    phone.take_learned();
+
+    let added = ListedGateway {
+        address: "127.0.0.1:2".into(),
+        datagram_key: None,
+    };
+    amend(&network, |it| it.added_gateways.push(added));
+    let learned = phone.take_learned().expect("it has news");
+    assert_eq!(learned.charter(), network.keyring().charter().as_ref());
+    assert_eq!(phone.links().len(), 2);
+    assert!(phone.take_learned().is_none());
 }
