@@ -216,6 +216,20 @@ impl Intent {
         Ok(intent)
     }
 
+    /// The account, the nonce, how many notes it consumes and its first payee, with no check and no hash.
+    /// That is enough to sort a call before any work is done for it.
+    pub fn outline(bytes: &[u8]) -> Option<(AccountId, u64, usize, Option<Tag>)> {
+        let mut cursor = Cursor::new("intent", bytes.get(ACCOUNT..)?);
+        let (account, nonce) = (AccountId(cursor.array().ok()?), cursor.u64().ok()?);
+        cursor.take(SUPPLY - OLD_COMMITMENT).ok()?;
+        Supply::read(&mut cursor).ok()?;
+        let (nullifiers, outputs) = (cursor.u16().ok()?, cursor.u16().ok()?);
+        cursor.take(nullifiers * Nullifier::BYTES).ok()?;
+        let first = (outputs > 0).then(|| Output::read(&mut cursor));
+        let payee = first.transpose().ok()?.map(|it| it.tag);
+        Some((account, nonce, nullifiers, payee))
+    }
+
     /// Like `decode` for each, but many ids are hashed side by side.
     pub(crate) fn decode_all(
         network: &NetworkId,

@@ -58,50 +58,17 @@ pub const SUSPICION: Duration = Duration::from_secs(600);
 pub const CLOSE_CALLS_LOST: u32 = 3;
 pub const CLOSE_CALL: Duration = SLOWEST_ANSWER;
 
-// Overload.
+// Overload. The gate's other thresholds are beside its rules.
 
-/// The queue that is kept in an overload, so that the narrowest stage is never idle. Shedding begins
-/// when it has stood for `BACKLOG_TICKS`, which outlasts the catching up after an election.
-pub const BACKLOG: Duration = HICCUP;
-pub const BACKLOG_TICKS: usize = 6;
-/// The same for jobs that come with a proof. Nothing is repeated while they wait, so a refusal would
-/// only make their wait longer.
-pub const SUBMIT_BACKLOG: Duration = part(SLOWEST_ANSWER, 1, 2);
-/// The ways to the provers and the log may take this long, if that does not grow, and show no queue.
-pub const LONG_WAY: Duration = part(BACKLOG, 5, 1);
-/// A lane that empties within this long has met a burst, and sheds nothing.
-pub const LANE_BURST: Duration = ACCEPT_AFTER;
-/// After that, a call waits this long. It outlasts a block, with which the window makes room.
-pub const LANE_WAIT: Duration = part(HICCUP, 2, 1);
-/// Each lane's calls. One connection may have all that it can send at once.
-pub const LANE_BYTES: usize = 256 << 20;
-/// What the table begins before the other threads have had a turn, counted in small reads: about 6 ms
-/// of a core. A payment waits for four rounds, so more cores bring more rounds and no longer ones.
-pub const WORK_PER_ROUND: usize = 1024;
-/// So many jobs are no queue, however slowly they leave.
-pub const SMALLEST_BACKLOG: usize = 64;
-/// So many jobs may always be on their way to the log: a thousand a second.
-pub const SMALLEST_WINDOW: usize = 256;
-/// Those who are shed wait this long at first, and longer as the overload lasts. A refusal costs a tenth
-/// of a payment, so with short pauses the retries would become the load.
-pub const SHED_PAUSE: Duration = part(RETRY_PAUSE, 1, 2);
-pub const LONGEST_SHED_PAUSE: Duration = part(RETRY_PAUSE, 5, 1);
-/// Claims never give up, so those that wait grow in number for as long as an overload lasts.
-pub const LONGEST_CLAIM_PAUSE: Duration = part(LONGEST_SHED_PAUSE, 3, 1);
-/// Only a payment that is `OVERLOADED` asks for its outcome meanwhile. Any other caller must be back in
-/// time to learn within 5 s that a copy has committed elsewhere.
-pub const LONGEST_UNASKED_PAUSE: Duration = part(RETRY_PAUSE, 3, 2);
-/// A transaction that was shed is known for at least this long, which outlasts a payment's usual deadline.
-pub const SHED_MEMORY: Duration = part(LONGEST_SHED_PAUSE, 3, 1);
-pub const SHED_REMEMBERED: usize = 1 << 20;
+/// Transactions that come with a proof may queue for this long. Nothing is repeated while they wait, so a
+/// refusal would only make their wait longer.
+pub const PROVED_QUEUE: Duration = part(SLOWEST_ANSWER, 1, 2);
 /// After an outage, wallets spread their claims and voids over this long for each call that was waiting.
 pub const DEFER_FOR_A_CALL: Duration = Duration::from_millis(1);
 /// By then the backlog's payers have their answers, and most of its payees have looked for their notes.
 pub const SHORTEST_CLEARING: Duration = part(STALL, 4, 1);
 /// A queue that outlasts this is an overload like any other.
 pub const LONGEST_CLEARING: Duration = part(SHORTEST_CLEARING, 3, 1);
-/// Meanwhile so many more calls for outcomes follow each new job. That is two thirds of the work.
-pub const OUTCOMES_WHILE_CLEARING: usize = 16;
 
 // Standing by for other gateways.
 
@@ -224,9 +191,9 @@ pub const RECENT_NOTE_BYTES: usize = 128 << 20;
 
 // Watches.
 
-/// A watch outlasts its last user by this long: a wait in a lane, or a slow phone's way to its next call.
+/// A watch outlasts its last user by this long: a slow phone's way to its next call.
 pub const WATCH_LINGER: Duration = RESTART;
-/// Watches of each kind that no job or listener uses: 30,000 shed payments a second, in about 150 MB.
+/// Watches of each kind that no job or listener uses: 70,000 transactions a second, in about 150 MB.
 pub const IDLE_WATCHES: usize = 1 << 20;
 /// Keys are gathered for this long after an interest, since each costs a packet both ways.
 pub const INTEREST_SPACING: Duration = part(PROOF, 1, 50);

@@ -1,8 +1,7 @@
 //! An intent with the fields that place it in the table copied out.
 
-use std::{hash::BuildHasher, ops::Deref};
+use std::ops::Deref;
 
-use foldhash::fast::FixedState;
 use tally_protocol::{Hash, Intent, Supply};
 
 use crate::accounts::{AccountKey, key_of};
@@ -22,8 +21,6 @@ pub(crate) struct Placed {
     /// Of the notes that it consumes, if there are any.
     pub newest_era: Option<u32>,
     pub is_claim: bool,
-    /// It pays nobody, and is no bulk claim.
-    pub can_wait: bool,
     /// Its sender's word, if it gave one.
     pub is_void: Option<bool>,
     intent: Intent,
@@ -39,7 +36,6 @@ impl From<Intent> for Placed {
             supply: intent.supply(),
             newest_era: intent.nullifiers().map(|it| it.era).max(),
             is_claim: intent.is_claim(),
-            can_wait: intent.outputs().len() == 0 && !intent.is_bulk_claim(),
             is_void: None,
             intent,
         }
@@ -51,14 +47,6 @@ impl Placed {
         Self {
             is_void,
             ..intent.into()
-        }
-    }
-
-    /// It stays the same when a wallet builds the payment anew, as it does once a short deadline has passed.
-    pub fn payment_key(&self) -> u64 {
-        match self.outputs().next() {
-            Some(output) => FixedState::default().hash_one((self.slot, output.tag)),
-            None => self.short_id(),
         }
     }
 

@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
+use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb, serve::ConnectionId};
 use tally_pool_link::Command;
 use tally_protocol::{Credential, Intent, Keyring, NetworkId, SealingKey, SigningKey, VERSION};
 
 use crate::{
-    Lane, LaneFigures, Obstacle, Read, Receipts, Trouble, Unfit, Verification,
+    Kind, Obstacle, Read, Receipts, Totals, Trouble, Unfit, Verification,
     jobs::{Unverified, unverified},
     limits::JOB_OVERHEAD_BYTES,
     placed::Placed,
@@ -42,6 +42,15 @@ pub trait Caller {
 pub enum Client {
     Connection(u64),
     Datagram(u64),
+}
+
+impl From<ConnectionId> for Client {
+    fn from(connection: ConnectionId) -> Self {
+        match connection.is_datagram() {
+            true => Self::Datagram(connection.0),
+            false => Self::Connection(connection.0),
+        }
+    }
 }
 
 impl Client {
@@ -177,8 +186,8 @@ pub struct Figures {
     pub job_bytes: usize,
     /// Some new jobs are refused, since more come than leave.
     pub is_shedding: bool,
-    /// In the order of [`Lane::ALL`].
-    pub lanes: [LaneFigures; Lane::COUNT],
+    /// In the order of [`Kind::ALL`].
+    pub calls: [Totals; Kind::COUNT],
     /// How much longer than usual a payment would take at any gateway.
     pub shared_delay: Duration,
     /// Other gateways' jobs, kept in case they fail.

@@ -1,21 +1,32 @@
-//! What a door does with its calls: it hashes their intents, and hands them to the table in batches.
+//! What a door does with its calls: it asks the gate, hashes their intents, and hands them to the table.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tally_api::{
     Cause, Refusal, Request,
     datagram::Condition,
     pb,
-    serve::{ConnectionId, Handler, Incoming, Responder},
+    serve::{Chore, ConnectionId, Handler, Incoming, Responder, Socket},
 };
-use tally_gateway_machine::{Caller, Client, Decoded, Figures, Gate, limits::SHED_PAUSE};
+use tally_gateway_machine::{Caller, Client, Decoded, Figures, Gate};
 use tally_protocol::Keyring;
-use tokio::sync::watch;
+use tally_timing::RETRY_PAUSE;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
-use crate::{
-    metrics::Metrics,
-    unseen::{Kind, Line, Unseen},
-};
+use crate::metrics::Metrics;
+
+/// The gate keeps far fewer on their way to the table, unless that has stopped.
+const UNSEEN_CALLS: usize = 128 << 10;
+
+/// Calls that came together.
+pub(crate) struct Calls {
+    pub calls: Vec<(Client, Decoded, Wallet)>,
+    pub came: Instant,
+    _room: OwnedSemaphorePermit,
+}
 
 pub(crate) struct Wallet(pub Responder);
 
@@ -28,8 +39,8 @@ impl Caller for Wallet {
 pub(crate) struct Door {
     keyring: Keyring,
     gate: Arc<Gate>,
-    /// By kind.
-    lines: [Line; 3],
+    table: mpsc::UnboundedSender<Calls>,
+    room: Arc<Semaphore>,
     metrics: Arc<Metrics>,
     figures: watch::Receiver<Figures>,
     directory: Vec<pb::Gateway>,
@@ -42,41 +53,18 @@ impl Door {
         gate: Arc<Gate>,
         figures: watch::Receiver<Figures>,
         metrics: Arc<Metrics>,
-    ) -> (Arc<Self>, Unseen) {
-        let (lines, calls) = Unseen::new();
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
+        let (table, calls) = mpsc::unbounded_channel();
         let door = Self {
             keyring,
             figures,
             directory,
             gate,
-            lines,
+            table,
+            room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
             metrics,
         };
         (Arc::new(door), calls)
-    }
-
-    fn pass_on(&self, line: &Line, incoming: Vec<Incoming>) {
-        let Some(room) = line.reserve(incoming.len()) else {
-            let why = "calls are coming faster than this gateway can take them";
-            let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE);
-            return (incoming.into_iter())
-                .for_each(|it| self.refuse(it.responder, refusal.clone()));
-        };
-        let mut calls = Vec::with_capacity(incoming.len());
-        for Incoming { request, responder } in incoming {
-            let connection = responder.connection();
-            let client = match connection.is_datagram() {
-                true => Client::Datagram(connection.0),
-                false => Client::Connection(connection.0),
-            };
-            match Decoded::new(&self.keyring.network(), request, responder.version()) {
-                Ok(call) => calls.push((client, call, Wallet(responder))),
-                Err(refusal) => self.refuse(responder, refusal),
-            }
-        }
-        if !calls.is_empty() {
-            line.send(calls, room);
-        }
     }
 
     fn refuse(&self, responder: Responder, refusal: Refusal) {
@@ -86,21 +74,40 @@ impl Door {
 }
 
 impl Handler for Door {
-    /// Far more than the table is given in a turn, so that a flood waits in the lanes, where it can be
-    /// ranked and shed, and not in its socket.
-    const CALLS_PER_TURN: u32 = 4096;
+    /// So a session's flood meets the gate, and does not wait in its socket.
+    const CALLS_PER_TURN: u32 = 1024;
 
     fn refusal_for(&self, connection: ConnectionId, request: &Request) -> Option<Refusal> {
-        (self.gate).refusal_for(Client::Connection(connection.0), &request.call)
+        (self.gate).refusal_for(Instant::now(), connection.into(), &request.call)
+    }
+
+    fn delay_for(&self, chore: Chore) -> Duration {
+        self.gate.delay_for(Instant::now(), chore)
+    }
+
+    fn waited(&self, socket: Socket, wait: Duration) {
+        self.gate.waited(socket.into(), wait);
     }
 
     fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
-        let mut by_kind = Kind::ALL.map(|_| Vec::new());
-        for call in incoming {
-            by_kind[Kind::of(&call.request.call) as usize].push(call);
+        let Ok(room) = (self.room.clone()).try_acquire_many_owned(incoming.len() as u32) else {
+            let why = "calls are coming faster than this gateway can take them";
+            let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(RETRY_PAUSE);
+            return (incoming.into_iter())
+                .for_each(|it| self.refuse(it.responder, refusal.clone()));
+        };
+        let mut calls = Vec::with_capacity(incoming.len());
+        for Incoming { request, responder } in incoming {
+            match Decoded::new(&self.keyring.network(), request, responder.version()) {
+                Ok(call) => calls.push((responder.connection().into(), call, Wallet(responder))),
+                Err(refusal) => self.refuse(responder, refusal),
+            }
         }
-        let batches = self.lines.iter().zip(by_kind);
-        (batches.filter(|it| !it.1.is_empty())).for_each(|(line, calls)| self.pass_on(line, calls));
+        _ = self.table.send(Calls {
+            calls,
+            came: Instant::now(),
+            _room: room,
+        });
     }
 
     fn condition(&self) -> Condition {

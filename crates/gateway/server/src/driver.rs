@@ -1,16 +1,16 @@
 //! The one task that owns the machine. It takes whatever has come, then does what the machine asks.
 
-use std::{pin::pin, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
-use futures::future::{Fuse, FusedFuture, FutureExt};
+use futures::FutureExt;
 use tally_api::{Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, ReadKind, Receipts, RosterAnswer,
+    Config, Figures, Gate, Gateway, Output, Probed, Queue, Read, ReadId, ReadKind, Receipts, RosterAnswer,
     Slice, StreamId, Verdicts,
-    limits::{TICK, WORK_PER_ROUND},
+    limits::TICK,
 };
 use tally_node::{NodeFolder, Tls, threads};
 use tally_pool_link::{Command, Event};
@@ -23,21 +23,19 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    door::Wallet,
+    door::{Calls, Wallet},
     journal::Journal,
     metrics::{Metrics, show_figures},
     mirrors::Mirrors,
     peers::Peers,
     streams::{FeedAlarm, Streams},
-    unseen::Unseen,
 };
 
 /// Work of up to about half a millisecond is done in place, which saves waking two threads.
 const PROOFS_IN_PLACE: usize = 32;
 const RECEIPTS_IN_PLACE: usize = 1024;
-/// So many calls are sorted into the lanes for each small read's work. Refusals then never take much over
-/// half of the time, and a round stays short however many calls come.
-const SORTED_PER_WORK: usize = 2;
+/// Work that has begun is looked at again after so many new calls, which take a few milliseconds.
+const CALLS_IN_A_TURN: usize = 1024;
 
 /// Everything but a wallet's call. Each kind is bounded by what the machine asked for, or by a permit.
 pub(crate) enum Input {
@@ -101,7 +99,6 @@ impl Driver {
             cores: std::thread::available_parallelism()?.get(),
         };
         let mut machine = Gateway::new(Instant::now(), config);
-        machine.allow_work(WORK_PER_ROUND);
         let journal = Journal::of(folder);
         for (number, segment) in journal.read()? {
             machine.recover(number, segment);
@@ -156,22 +153,19 @@ impl Driver {
         self.inbox.clone()
     }
 
-    pub async fn run(mut self, mut calls: Unseen, shutdown: CancellationToken) {
+    pub async fn run(
+        mut self,
+        mut calls: mpsc::UnboundedReceiver<Calls>,
+        shutdown: CancellationToken,
+    ) {
         let mut timer = Box::pin(sleep_until(Instant::now().into()));
-        let mut next_report = Instant::now();
-        let mut round = pin!(Fuse::terminated());
-        let most_sorted = SORTED_PER_WORK * WORK_PER_ROUND;
+        let (mut next_report, gate) = (Instant::now(), self.gate());
         loop {
             let (mut first_input, mut first_calls) = (None, None);
-            let may_sort = calls.taken() < most_sorted;
             tokio::select! {
                 biased;
-                () = &mut round => {
-                    self.machine.allow_work(WORK_PER_ROUND);
-                    calls.begin_round();
-                }
                 Some(first) = self.inputs.recv() => first_input = Some(first),
-                first = calls.next(), if may_sort => first_calls = Some(first),
+                Some(first) = calls.recv() => first_calls = Some(first),
                 () = &mut timer => {}
             }
             let woke = Instant::now();
@@ -181,24 +175,22 @@ impl Driver {
                 }
             }
             let now = Instant::now();
-            let more =
-                std::iter::from_fn(|| (calls.taken() < most_sorted).then(|| calls.take())?);
-            for batch in first_calls.into_iter().chain(more) {
-                self.machine.handle_calls(now, batch);
+            let (mut taken, mut wait) = (0, None);
+            while taken < CALLS_IN_A_TURN
+                && let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok())
+            {
+                (taken, wait) = (taken + batch.calls.len(), Some(now - batch.came));
+                self.machine.handle_calls(now, batch.calls);
             }
+            wait.inspect(|it| gate.waited(Queue::Table, *it));
             self.machine.handle_timeout(now);
             if now >= next_report {
                 next_report = now + TICK / 2;
                 self.report(now, shutdown.is_cancelled());
                 self.tell_of_arriving_answers();
+                gate.waited(Queue::Thread, threads::turn_wait());
             }
             self.flush();
-            // Work that has begun goes first. So where cores are short, the queue forms in the lanes.
-            let is_half_spent =
-                self.machine.work_left() <= WORK_PER_ROUND / 2 || calls.taken() >= most_sorted / 2;
-            if is_half_spent && round.is_terminated() {
-                round.set(threads::round().fuse());
-            }
             let due = self.machine.poll_timeout().into();
             if timer.deadline() != due {
                 timer.as_mut().reset(due);

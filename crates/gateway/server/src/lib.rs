@@ -11,7 +11,6 @@ mod peers;
 mod promises;
 mod streams;
 mod traces;
-mod unseen;
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
-use tally_gateway_machine::{Figures, Lane, Waits};
+use tally_gateway_machine::{Figures, Kind, Waits};
 use tally_node::metrics::{self, Counter, Histogram, Stage, show, show_total};
 
 use crate::traces::Traces;
@@ -66,12 +66,12 @@ impl Metrics {
 }
 
 pub(crate) fn show_figures(it: &Figures) {
-    for (lane, figures) in Lane::ALL.iter().zip(it.lanes) {
-        let lane = format!("{lane:?}").to_lowercase();
+    for (kind, figures) in Kind::ALL.iter().zip(it.calls) {
+        let kind = format!("{kind:?}").to_lowercase();
         for (name, help, total) in [
             (
                 "gateway_calls_served",
-                "Calls whose turn came",
+                "Calls that the gate let in",
                 figures.served,
             ),
             (
@@ -80,12 +80,10 @@ pub(crate) fn show_figures(it: &Figures) {
                 figures.shed,
             ),
         ] {
-            let counter = metrics::counter_with(name, help, &[("lane", &lane)]);
+            let counter = metrics::counter_with(name, help, &[("kind", &kind)]);
             counter.inner().store(total, Relaxed);
         }
     }
-    let waiting: usize = it.lanes.iter().map(|it| it.waiting).sum();
-    show("gateway_calls_waiting", "Calls in the lanes", waiting);
     show_total(
         "transactions_taken_up",
         "Jobs taken up from a gateway that failed",

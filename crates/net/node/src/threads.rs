@@ -24,7 +24,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::{FutureExt, join_all};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
@@ -52,6 +51,8 @@ struct Threads {
     /// What movable tasks have taken on the other threads since the last sample.
     away_nanos: AtomicU64,
     rest_per_work: AtomicU32,
+    /// See [`turn_wait`].
+    turn_wait_nanos: AtomicU64,
 }
 
 /// Starts the home thread, which lasts as long as the process. At its busiest it looks at its sockets
@@ -66,6 +67,7 @@ pub fn start(turn: Duration) -> io::Result<()> {
         is_crowded: false.into(),
         away_nanos: 0.into(),
         rest_per_work: 0.into(),
+        turn_wait_nanos: 0.into(),
     };
     (THREADS.set(threads)).map_err(|_| io::Error::other("the home thread has been started"))?;
     home().spawn(THREADS.wait().watch());
@@ -172,23 +174,12 @@ pub fn end_nap() {
     THREADS.get().inspect(|it| it.home.thread.unpark());
 }
 
-/// For a task of the home thread: returns once the tasks that compete with it for cores have had a turn.
-/// Where there are several doors, they have cores of their own.
-pub async fn round() {
-    let mut busy = Vec::from_iter(is_crowded().then(others));
-    if let Some(threads) = THREADS.get()
-        && let Some([door]) = threads.doors.get().map(Vec::as_slice)
-        && door.load.lock().is_in_turn()
-    {
-        busy.push(door.runtime.clone());
-    }
-    let turn = || yield_now().map(|()| end_nap());
-    join_all(busy.iter().map(|it| it.spawn(turn()))).await;
-    yield_now().await;
+/// How long a door's task lately waited for its turn on its thread.
+pub fn turn_wait() -> Duration {
+    Duration::from_nanos(THREADS.get().map_or(0, |it| it.turn_wait_nanos.load(Relaxed)))
 }
 
-/// How long to put off more of some `work` that only brings in new calls. That is no time at all unless cores
-/// are short, when the system would give it as much of them as the work that finishes calls.
+/// How long to put off more of some `work` that only brings in new calls.
 pub(crate) fn rest_after(work: Duration) -> Duration {
     work * THREADS.get().map_or(0, |it| it.rest_per_work.load(Relaxed))
 }
@@ -249,8 +240,14 @@ impl Threads {
             "Threads that serve the public port beside the home thread",
         );
         let (mut rota, mut shortage) = (None, Shortage::default());
-        loop {
+        for probed in (0..usize::MAX).cycle() {
             sleep(SAMPLE).await;
+            let asked = Instant::now();
+            self.host_of(probed).runtime.spawn(async move {
+                yield_now().await;
+                let nanos = asked.elapsed().as_nanos() as u64;
+                THREADS.wait().turn_wait_nanos.store(nanos, Relaxed);
+            });
             let away = Duration::from_nanos(self.away_nanos.swap(0, Relaxed));
             let home = self.home.load.lock().sample(Instant::now(), away);
             self.is_crowded.store(home.is_crowded, Relaxed);

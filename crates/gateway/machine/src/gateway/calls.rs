@@ -1,4 +1,4 @@
-//! A call whose turn has come: whether it is sent away, and which part of the gateway takes it.
+//! A call that was let in: whether it is sent away, and which part of the gateway takes it.
 
 use std::time::{Duration, Instant};
 
@@ -101,7 +101,7 @@ impl<C: Caller> Gateway<C> {
                 request.skips_store = true;
                 out.forward(asker.caller, client, request);
             }
-            (call, ..) if self.intake.is_payers_read(&call) => {
+            (call, ..) if self.intake.gate.is_payers_read(&call) => {
                 let purpose = Purpose::RelayToPayer(asker.caller, client);
                 out.ask(client, call.at_least(min_height), purpose);
             }

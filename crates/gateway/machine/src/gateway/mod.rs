@@ -20,7 +20,7 @@ use crate::{
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
+    limits::{LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
@@ -305,10 +305,7 @@ impl<C: Caller> Gateway<C> {
         }
         self.steer();
         self.sort_waiting_calls();
-        self.intake.tick(now, self.out.reads.is_outage());
-        if self.intake.is_behind(now) {
-            self.out.backlog.prolong(now);
-        }
+        self.tick_gate(now);
         self.out.tick();
         (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
         self.jobs.peers.stand(now, self.fitness.standing(now));
@@ -374,7 +371,6 @@ impl<C: Caller> Gateway<C> {
         if let Some(output) = self.out.outputs.pop_front() {
             return Some(output);
         }
-        self.run_lanes();
         if let Some(interest) = self.out.watches.poll(now) {
             return Some(Output::Interest(interest));
         }
@@ -424,12 +420,6 @@ impl<C: Caller> Gateway<C> {
         Some(self.chain.as_ref()?.accounts.get(&key_of(account))?.nonce)
     }
 
-    fn is_full(&self, now: Instant) -> bool {
-        self.jobs.admission.has_window()
-            || self.intake.sheds_jobs()
-            || self.intake.payments_wait(now) > BACKLOG / 2
-    }
-
     /// What this gateway adds to a payment.
     fn own_delay(&self) -> Duration {
         self.replicas.own_delay() + self.feed_lag()
@@ -456,8 +446,8 @@ impl<C: Caller> Gateway<C> {
             delay: self.own_delay(),
             pool_slots: self.fitness.pool_slots(),
             shared_delay: self.shared_delay(now),
-            is_shedding: self.intake.sheds_jobs(),
-            lanes: self.intake.figures(),
+            is_shedding: self.intake.gate.sheds_jobs(now),
+            calls: self.intake.gate.totals(),
             ..self.jobs.figures(now)
         }
     }
@@ -468,7 +458,7 @@ impl<C: Caller> Gateway<C> {
             Blocks::Coming | Blocks::MaybeCutOff => it.extra_wait(&self.keyring),
         });
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
-        let queues = self.jobs.admission.backlog() + self.intake.payments_wait(now);
+        let queues = self.jobs.admission.backlog();
         [ledgers, pools, Some(queues)].into_iter().flatten().sum()
     }
 

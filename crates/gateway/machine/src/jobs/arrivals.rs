@@ -14,7 +14,7 @@ use super::{
     look_up, no_pool, refuse,
 };
 use crate::{
-    Caller, Lane,
+    Caller,
     chain::Chain,
     limits::{
         ACCEPT_AFTER, CALLERS_OF_JOB, JUNK_COST, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD,
@@ -25,20 +25,6 @@ use crate::{
 };
 
 impl<C: Caller> Jobs<C> {
-    /// The lane of a `Prove` or a `Submit` of `intent`.
-    pub fn lane_of(&self, chain: &Chain, intent: &Placed) -> Lane {
-        let (account, nonce) = intent.slot;
-        let has_job = |nonce| !self.table.rivals(&(account, nonce)).is_empty();
-        if is_decided(chain, intent) || self.holding(intent).is_some() {
-            Lane::Outcomes
-        } else if intent.can_wait && !has_job(nonce) && !has_job(nonce.wrapping_add(1)) {
-            Lane::Claims
-        } else {
-            // So goes a cancel, and a claim that a job waits for.
-            Lane::Payments
-        }
-    }
-
     /// `call` is a `Prove` or a `Submit` of `intent`.
     pub fn take(
         &mut self,

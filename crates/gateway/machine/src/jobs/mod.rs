@@ -188,11 +188,6 @@ impl<C: Caller> Jobs<C> {
         self.table.len() > 0
     }
 
-    /// Whether the stages behind the table can take another job.
-    pub fn has_room(&self) -> bool {
-        self.admission.has_room(self.proving + self.backlog())
-    }
-
     /// Jobs that have a proof, and wait only for a core or for credit.
     fn backlog(&self) -> usize {
         self.verifying.backlog() + self.to_send.len()

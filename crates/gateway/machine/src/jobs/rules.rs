@@ -417,10 +417,11 @@ impl<C: Caller> Jobs<C> {
             self.advance(chain, out);
         }
         // A job that was sent may still end or start again, if its parent does.
-        let sent = batch.iter().filter_map(|id| self.table.get(*id)?.proved());
+        batch.retain(|id| self.table.get(*id).is_some_and(|it| it.proved().is_some()));
+        let sent = batch.iter().filter_map(|id| self.table[*id].proved());
         let proved: Vec<_> = sent.collect();
         let waiting = self.backlog();
-        self.admission.sent(out.now, proved.len(), waiting);
+        self.admission.sent(out.now, &batch, bytes, waiting);
         self.totals.folded += proved.len() as u64;
         (!proved.is_empty())
             .then(|| batcher.fold(proved).expect("it was gathered to fit"))

@@ -511,7 +511,7 @@ fn kind_of(call: &Call) -> ReadKind {
     }
 }
 
-fn items(call: &Call) -> usize {
+pub(crate) fn items(call: &Call) -> usize {
     match call {
         Call::Nullifiers(nullifiers) => nullifiers.len(),
         Call::NotePaths(positions) => positions.len(),

@@ -9,7 +9,7 @@ mod disks;
 mod evidence;
 mod expiries;
 mod health;
-mod lanes;
+mod gate;
 mod links;
 mod listening;
 mod lost_races;

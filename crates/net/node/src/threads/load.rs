@@ -58,7 +58,7 @@ impl Load {
         self.turn_began = now;
     }
 
-    pub fn is_in_turn(&self) -> bool {
+    fn is_in_turn(&self) -> bool {
         self.turn_began >= self.turn_ended
     }
 

@@ -365,6 +365,10 @@ impl World {
 
     pub fn request(&mut self, request: Request) -> Phone {
         let (phone, network) = (Phone::default(), self.ledger.tip().network);
+        if let Some(refusal) = (self.gateway.gate()).refusal_for(self.now, self.client, &request.call) {
+            phone.hear(refusal.into());
+            return phone;
+        }
         let call = Decoded::new(&network, request, VERSION.into()).unwrap();
         (self.gateway).handle_call(self.now, self.client, call, phone.clone());
         phone

@@ -1,0 +1,279 @@
+//! The one place where an overload is refused. A door asks it about each call, before any other work.
+//!
+//! It is open while no queue stands. Once one does, in the gateway's own cores ([`cores`]) or in the stages
+//! behind it (`jobs/admission.rs`), a [`meter`] lets in what that stage completes, and the rest is refused
+//! at once. No call waits for it, and a refusal reaches neither the table nor a replica. It does no I/O and
+//! reads no clock. See `docs/overload.md` and `journal/gate.md`.
+
+mod cores;
+mod kind;
+mod memory;
+mod meter;
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tally_api::{Call, Refusal, serve::Chore};
+use tally_timing::{READING_LIFE, RETRY_PAUSE, backoff};
+
+pub(crate) use self::kind::weight_of_jobs;
+pub use self::{cores::Queue, kind::Kind};
+use self::{
+    cores::{Cores, NEWEST},
+    kind::{DATAGRAM_WORK, HANDSHAKE_WORK, PING_WORK, Weighed},
+    memory::Memory,
+    meter::Meter,
+};
+use crate::{Client, offers::millis};
+
+/// A pause is drawn from the upper half of a time between these.
+const SHORTEST_PAUSE: Duration = RETRY_PAUSE.checked_div(4).unwrap();
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A client takes its session for dead after a little more.
+const LONGEST_DELAY: Duration = Duration::from_secs(5);
+/// However long the queues are, so much gets in each second: a fiftieth of a core, and so many jobs.
+const LEAST_WORK: f64 = 1000.0;
+const LEAST_JOBS: f64 = 50.0;
+/// What a refusal on a session costs. A datagram's costs what its way in does.
+const REFUSAL_WORK: f64 = 0.15;
+/// Refusing never takes all of the cores: at least this much work is let in for each unit of it.
+const WORK_PER_REFUSAL: f64 = 0.5;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub served: u64,
+    pub shed: u64,
+}
+
+/// What the table tells the gate at each tick.
+pub(crate) struct Report {
+    /// The calls that it has taken since the last.
+    pub calls: usize,
+    /// How many jobs a second the stages behind it can take, and whether a queue stands there.
+    pub jobs: Option<(f64, bool)>,
+    /// Payments are slow for some other reason, so their payers will soon have questions.
+    pub is_slow: bool,
+    pub is_outage: bool,
+}
+
+/// The doors and the table share it.
+pub struct Gate(Mutex<State>);
+
+struct State {
+    cores: Cores,
+    /// Each is absent while the gate is open for its stage.
+    work: Option<Meter>,
+    jobs: Option<Meter>,
+    memory: Memory,
+    is_slow: bool,
+    crowds: [Crowd; Kind::COUNT],
+    totals: [Totals; Kind::COUNT],
+    shed_a_job_at: Option<Instant>,
+    span: Span,
+    scale: f64,
+}
+
+/// Since the last tick.
+#[derive(Default)]
+struct Span {
+    began: Option<Instant>,
+    calls: usize,
+    proved_calls: usize,
+    /// The work of those, of handshakes and pings, and of refusals.
+    work: f64,
+    chores: f64,
+    refusals: f64,
+}
+
+/// The calls of one kind that were refused. Each is told to wait until the gateway could have served those
+/// before it. So they come back no faster than their kind is served, and a short overload costs a short pause.
+#[derive(Default)]
+struct Crowd {
+    waiting: f64,
+    /// Calls that were let in: a second, and in this tick.
+    rate: f64,
+    served: f64,
+}
+
+impl Gate {
+    /// `None` lets the call in.
+    pub fn refusal_for(&self, now: Instant, client: Client, call: &Call) -> Option<Refusal> {
+        let call = Weighed::new(client, call);
+        let pause = self.0.lock().judge(now, client, &call)?;
+        let refusal = Refusal::new(call.cause(client), "the network is full");
+        Some(Refusal {
+            expected_wait_ms: millis(pause) * u32::from(call.jobs > 0.0),
+            ..refusal.with_retry_after(pause)
+        })
+    }
+
+    /// For a datagram that says its kind in the clear: a pause, if it would be refused once it is opened.
+    pub fn pause_for(&self, now: Instant, kind: Kind) -> Option<Duration> {
+        let it = &mut *self.0.lock();
+        let is_job = matches!(kind, Kind::Payments | Kind::Retries);
+        (!it.has_room(now, kind, None, is_job)).then(|| it.refuse(now, kind, DATAGRAM_WORK / 2.0))
+    }
+
+    /// How long to put off a handshake, or the answer to a ping. Nobody could be told of a refusal.
+    pub fn delay_for(&self, now: Instant, chore: Chore) -> Duration {
+        let (kind, work) = match chore {
+            Chore::Handshake => (Kind::Handshakes, HANDSHAKE_WORK),
+            Chore::Ping => (Kind::Pings, PING_WORK),
+        };
+        let it = &mut *self.0.lock();
+        it.span.chores += work;
+        it.totals[kind as usize].served += 1;
+        let meter = it.work.as_mut();
+        meter.map_or(Duration::ZERO, |it| it.reserve(now, kind, work, LONGEST_DELAY))
+    }
+
+    /// Some work has waited so long for the gateway's cores. A queue that reports at all must also report
+    /// its short waits.
+    pub fn waited(&self, queue: Queue, wait: Duration) {
+        self.0.lock().cores.waited(queue, wait);
+    }
+
+    /// For a simulation in which each call stands for so many.
+    pub fn set_scale(&self, scale: usize) {
+        self.0.lock().scale = scale as f64;
+    }
+
+    pub(crate) fn tick(&self, now: Instant, report: Report) {
+        self.0.lock().tick(now, report);
+    }
+
+    pub(crate) fn is_payers_read(&self, call: &Call) -> bool {
+        kind::is_payers_read(&self.0.lock().memory, call)
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.0.lock().is_open()
+    }
+
+    pub(crate) fn meters_jobs(&self) -> bool {
+        self.0.lock().jobs.is_some()
+    }
+
+    pub(crate) fn sheds_jobs(&self, now: Instant) -> bool {
+        (self.0.lock().shed_a_job_at).is_some_and(|at| now < at + READING_LIFE)
+    }
+
+    pub(crate) fn totals(&self) -> [Totals; Kind::COUNT] {
+        self.0.lock().totals
+    }
+}
+
+impl Default for Gate {
+    fn default() -> Self {
+        Self(Mutex::new(State {
+            cores: Cores::default(),
+            work: None,
+            jobs: None,
+            memory: Memory::default(),
+            is_slow: false,
+            crowds: Default::default(),
+            totals: Default::default(),
+            shed_a_job_at: None,
+            span: Span::default(),
+            scale: 1.0,
+        }))
+    }
+}
+
+impl State {
+    fn is_open(&self) -> bool {
+        self.work.is_none() && self.jobs.is_none()
+    }
+
+    /// The pause, if the call is refused.
+    fn judge(&mut self, now: Instant, client: Client, call: &Weighed) -> Option<Duration> {
+        let kind = call.kind(&self.memory);
+        let has_room = self.has_room(now, kind, Some(client), call.jobs > 0.0);
+        if self.is_slow || !self.is_open() {
+            call.remember(&mut self.memory, has_room);
+        }
+        if !has_room {
+            let work = match client {
+                Client::Connection(_) => REFUSAL_WORK,
+                Client::Datagram(_) => DATAGRAM_WORK,
+            };
+            return Some(self.refuse(now, kind, work));
+        }
+        for (meter, weight) in [(&mut self.work, call.work), (&mut self.jobs, call.jobs)] {
+            if let Some(meter) = meter.as_mut().filter(|_| weight > 0.0) {
+                meter.charge(kind, client, weight);
+            }
+        }
+        (self.span.calls, self.span.work) = (self.span.calls + 1, self.span.work + call.work);
+        self.span.proved_calls += usize::from(call.has_proof());
+        self.totals[kind as usize].served += 1;
+        self.crowd(kind).served += 1.0;
+        None
+    }
+
+    fn has_room(&mut self, now: Instant, kind: Kind, sender: Option<Client>, is_job: bool) -> bool {
+        let meters = self.work.iter_mut();
+        (meters.chain(self.jobs.iter_mut().filter(|_| is_job)))
+            .all(|it| it.has_room(now, kind, sender))
+    }
+
+    fn refuse(&mut self, now: Instant, kind: Kind, work: f64) -> Duration {
+        self.span.refusals += work;
+        if matches!(kind, Kind::Payments | Kind::Retries | Kind::Bulk | Kind::Claims) {
+            self.shed_a_job_at = Some(now);
+        }
+        self.totals[kind as usize].shed += 1;
+        // Multiples of the golden ratio fill a range evenly, so those refused together return apart.
+        let draw = (self.totals[kind as usize].shed as u32).wrapping_mul(0x9e37_79b9);
+        let least_rate = LEAST_JOBS / self.scale;
+        let crowd = self.crowd(kind);
+        let rate = crowd.rate.max(least_rate);
+        crowd.waiting = (crowd.waiting + 1.0).min(rate * LONGEST_PAUSE.as_secs_f64());
+        let pause = Duration::from_secs_f64(crowd.waiting / rate).max(SHORTEST_PAUSE);
+        backoff(pause, pause, 1, draw)
+    }
+
+    fn crowd(&mut self, kind: Kind) -> &mut Crowd {
+        match kind {
+            Kind::Retries => &mut self.crowds[Kind::Payments as usize],
+            _ => &mut self.crowds[kind as usize],
+        }
+    }
+
+    fn tick(&mut self, now: Instant, report: Report) {
+        let span = std::mem::take(&mut self.span);
+        self.span.began = Some(now);
+        let Some(lasted) = (span.began.map(|at| now - at)).filter(|it| !it.is_zero()) else {
+            return;
+        };
+        let seconds = lasted.as_secs_f64();
+        // The doors may let in more than the table takes.
+        let taken = report.calls as f64 * (span.work / span.calls.max(1) as f64).max(1.0);
+        let least = (LEAST_WORK / self.scale).max(WORK_PER_REFUSAL * span.refusals / seconds);
+        let (carried, proved) = ((taken + span.chores) / seconds, span.proved_calls as f64 / span.calls.max(1) as f64);
+        let rate = (self.cores).tick([carried, least], proved, self.work.is_some());
+        steer(&mut self.work, now, rate.map(|it| (it, self.cores.is_strained())));
+        let least = LEAST_JOBS / self.scale;
+        steer(&mut self.jobs, now, (report.jobs).map(|it| (it.0.max(least), it.1)));
+
+        let is_open = self.is_open();
+        for crowd in &mut self.crowds {
+            crowd.rate += NEWEST * (std::mem::take(&mut crowd.served) / seconds - crowd.rate);
+            let left = crowd.waiting - crowd.rate.max(least) * seconds;
+            crowd.waiting = if is_open { 0.0 } else { left.max(0.0) };
+        }
+        self.is_slow = report.is_slow || report.is_outage || self.cores.is_strained();
+        self.memory.age(lasted * u32::from(!report.is_outage));
+    }
+}
+
+/// A meter ends once it has long held nothing back, and no queue stands.
+fn steer(meter: &mut Option<Meter>, now: Instant, rate: Option<(f64, bool)>) {
+    let Some((rate, is_strained)) = rate else {
+        return;
+    };
+    let it = meter.get_or_insert_with(|| Meter::new(now, rate));
+    it.rate = rate;
+    it.tick();
+    meter.take_if(|it| !is_strained && now >= it.bound_at + READING_LIFE);
+}
