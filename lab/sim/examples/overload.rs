@@ -1,12 +1,12 @@
-//! Plays one scene of overload, prints how its load fared, and fails if that is not good enough.
+//! Plays scenes of overload, prints how their load fared, and fails if that is not good enough.
 //!
-//! `cargo run --release -p tally-sim --example overload -- rush`
+//! `cargo run --release -p tally-sim --example overload -- table`
 
-use std::time::Duration;
+use std::sync::Mutex;
 
-use anyhow::{Result, ensure};
-use clap::{Parser, Subcommand, ValueEnum};
-use tally_sim::{Narrow, Scene};
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, Subcommand};
+use tally_sim::{Report, Scene, table_of_scenes};
 
 #[derive(Parser)]
 struct Args {
@@ -20,9 +20,12 @@ struct Args {
     /// Play it with no trouble, and this multiple of the limit as its peak.
     #[arg(long, global = true)]
     control: Option<f64>,
-    /// Cold phones repeat and probe as those of 0.6.0 do.
+    /// Take this for the limit, in place of measuring it.
     #[arg(long, global = true)]
-    old_clients: bool,
+    limit: Option<f64>,
+    /// Print a row for each 10 s of each scene of the table.
+    #[arg(long, global = true)]
+    spans: bool,
     /// Print a row for each second.
     #[arg(long, global = true)]
     seconds: bool,
@@ -34,103 +37,103 @@ enum Name {
     Rush,
     /// The mirrors of 54 gateways pause for 3 s.
     Flight,
-    /// Every stage is offered 2, 4 and 10 times its limit. It prints a line for each.
+    /// Measures each stage's limit, overloads it in every way, and prints a line for each.
     Table {
-        #[arg(long, default_value_t = 8)]
-        deadline_s: u64,
-    },
-    /// One stage is offered a multiple of its limit.
-    Narrow {
-        stage: Narrow,
-        multiple: f64,
-        #[arg(long, default_value_t = 0.1)]
-        cold_share: f64,
-        #[arg(long, default_value_t = 8)]
-        deadline_s: u64,
+        /// Only the scenes whose names have all of these words. A comma parts alternatives, as in
+        /// `gateway-cores cold-0.8 deadline-8 x2,x4`.
+        words: Vec<String>,
     },
 }
 
-/// Each group's rows share a limit.
-fn groups(deadline: Duration) -> Vec<(String, Vec<Scene>)> {
-    let mut groups = Vec::new();
-    for &stage in Narrow::value_variants() {
-        let cold_shares = if stage.is_gateway() {
-            &[0.1, 0.8][..]
-        } else {
-            &[0.1]
-        };
-        for &cold_share in cold_shares {
-            let row = |peak| Scene::past_the_limit(stage, peak, cold_share, deadline);
-            let name = format!("{stage:?}, cold {cold_share}");
-            groups.push((name.clone(), [2.0, 4.0, 10.0].map(row).into()));
-            if stage.is_gateway() {
-                groups.push((name + ", old clients", vec![row(4.0).with_old_clients()]));
-            }
+const SCALE_OF_TABLE: usize = 25;
+
+impl Args {
+    fn play(&self, scene: &Scene) -> Result<Report> {
+        match self.control {
+            Some(peak) => scene.clone().control(peak).play(),
+            None => scene.play(),
         }
     }
-    groups
+
+    fn show(&self, report: &Report) -> String {
+        match self.seconds {
+            true => format!("{report:#}"),
+            false => format!("{report}"),
+        }
+    }
+
+    fn play_table(&self, words: &[String]) -> Result<()> {
+        let has = |name: &str, any: &String| {
+            any.split(',')
+                .any(|it| name.split(' ').any(|own| own == it))
+        };
+        let mut groups = table_of_scenes();
+        for group in &mut groups {
+            group.retain(|(name, _)| words.iter().all(|any| has(name, any)));
+            for (_, scene) in group {
+                (scene.seed, scene.scale) = (self.seed, self.scale.unwrap_or(SCALE_OF_TABLE));
+            }
+        }
+        groups.retain(|it| !it.is_empty());
+        ensure!(!groups.is_empty(), "no scene has those words");
+        let groups = on_all_cores(groups, |mut group| {
+            let limit = match self.limit {
+                Some(limit) => limit,
+                None => group[0].1.clone().with_measured_limit()?.limit,
+            };
+            group.iter_mut().for_each(|it| it.1.limit = limit);
+            Ok(group)
+        })?;
+        println!("{:<46}{}", "", Report::COLUMNS);
+        let are_met = on_all_cores(groups.concat(), |(name, scene)| {
+            let report = self.play(&scene).context(name.clone())?;
+            let verdict = report.check().map_err(|it| format!("MISSED: {it}"));
+            let (line, is_met) = (report.in_a_line(), verdict.is_ok());
+            let mut text = format!(
+                "{name:<46}{line}  {}",
+                verdict.err().unwrap_or("met".into())
+            );
+            if self.spans || self.seconds {
+                text = format!("{text}\n{}\n", self.show(&report));
+            }
+            println!("{text}");
+            Ok(is_met)
+        })?;
+        let missed = are_met.iter().filter(|it| !**it).count();
+        ensure!(missed == 0, "{missed} of {} missed", are_met.len());
+        Ok(())
+    }
 }
 
-fn play_table(seed: u64, scale: usize, deadline: Duration) -> Result<()> {
-    let play = |(name, mut rows): (String, Vec<Scene>)| {
-        rows.iter_mut()
-            .for_each(|it| (it.seed, it.scale) = (seed, scale));
-        let (limit, mut missed) = (rows[0].clone().with_measured_limit()?.limit, 0);
-        for row in rows {
-            let (peak, report) = (row.peak, Scene { limit, ..row }.play()?);
-            let verdict = report.check().map_or("MISSED", |()| "met");
-            missed += usize::from(verdict != "met");
-            println!("{name}, {peak} times: {verdict}: {}", report.in_a_line());
+/// The results are in no order.
+fn on_all_cores<T: Send, U: Send>(
+    items: Vec<T>,
+    work: impl Fn(T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    let (items, results) = (Mutex::new(items.into_iter()), Mutex::new(Vec::new()));
+    let next = || items.lock().unwrap().next();
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                for result in std::iter::from_fn(next).map(&work) {
+                    results.lock().unwrap().push(result);
+                }
+            });
         }
-        anyhow::Ok(missed)
-    };
-    let missed: usize = std::thread::scope(|scope| {
-        let threads = groups(deadline)
-            .into_iter()
-            .map(|it| scope.spawn(move || play(it)));
-        let threads = Vec::from_iter(threads);
-        threads
-            .into_iter()
-            .map(|it| it.join().expect("it has said why"))
-            .sum::<Result<_>>()
-    })?;
-    ensure!(missed == 0, "{missed} rows missed");
-    Ok(())
+    });
+    results.into_inner().unwrap().into_iter().collect()
 }
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let mut scene = match args.scene {
-        Name::Table { deadline_s } => {
-            return play_table(
-                args.seed,
-                args.scale.unwrap_or(25),
-                Duration::from_secs(deadline_s),
-            );
-        }
+    let mut scene = match &args.scene {
+        Name::Table { words } => return args.play_table(words),
         Name::Rush => Scene::rush(),
         Name::Flight => Scene::flight(),
-        Name::Narrow {
-            stage,
-            multiple,
-            cold_share,
-            deadline_s,
-        } => Scene::past_the_limit(stage, multiple, cold_share, Duration::from_secs(deadline_s)),
     };
     (scene.seed, scene.scale) = (args.seed, args.scale.unwrap_or(scene.scale));
-    if args.old_clients {
-        scene = scene.with_old_clients();
-    }
-    if matches!(args.scene, Name::Narrow { .. }) {
-        scene = scene.with_measured_limit()?;
-    }
-    if let Some(peak) = args.control {
-        scene = scene.control(peak);
-    }
-    let report = scene.play()?;
-    match args.seconds {
-        true => println!("{report:#}"),
-        false => println!("{report}"),
-    }
+    scene.limit = args.limit.unwrap_or(scene.limit);
+    let report = args.play(&scene)?;
+    println!("{}", args.show(&report));
     report.check()
 }

@@ -37,6 +37,21 @@ enum State {
     Open(LinkId),
 }
 
+impl Client {
+    fn sessions(&self) -> impl Iterator<Item = (Socket, LinkId)> {
+        self.sockets.iter().filter_map(|(socket, it)| match it {
+            State::Open(link) => Some((*socket, *link)),
+            _ => None,
+        })
+    }
+
+    /// A call waits on a session whose gateway is not overdue.
+    pub fn is_listening(&self) -> bool {
+        let mut links = self.sessions().map(|it| self.machine.link(it.0.server));
+        links.any(|it| it.is_up && it.calls_in_flight > 0)
+    }
+}
+
 impl World {
     pub fn unix_time(&self) -> Duration {
         UNIX_TIME_AT_START + self.net.now
@@ -87,10 +102,22 @@ impl World {
         Ok(())
     }
 
-    pub fn send_by_client(&mut self, index: usize, call: wallet::CallId, request: Request) {
+    /// Its gateways hang up.
+    pub fn end_sessions(&mut self, index: usize) {
+        for (socket, link) in Vec::from_iter(self.client(index).sessions()) {
+            self.net.hang_up(link, Node::Gateway(socket.server));
+        }
+    }
+
+    /// With no `call`, it is a read that is not the wallet's.
+    pub fn send_by_client(&mut self, index: usize, call: Option<wallet::CallId>, request: Request) {
         let asked = std::fmt::from_fn(|f| f.pad(&format!("{:?}", request.call)));
-        (self.net).trace(format_args!("Device({index}) asks: {call} {asked:.24}"));
+        (self.net).trace(format_args!("Device({index}) asks: {call:?} {asked:.24}"));
         let (now, it) = (self.unix_time(), self.client(index));
+        let Some(call) = call else {
+            it.machine.send(now, request.into());
+            return;
+        };
         if let Some(earlier) = it.calls.remove(&call) {
             it.machine.cancel(now, earlier);
         }
@@ -99,7 +126,7 @@ impl World {
 
     /// Returns whether the wallet was given a reply.
     pub fn poll_client(&mut self, index: usize) -> Result<bool> {
-        let (now, clock) = (self.unix_time(), self.device_clock(index));
+        let now = self.unix_time();
         let device = &mut self.devices[index];
         let Some(it) = &mut device.client else {
             return Ok(false);
@@ -121,10 +148,10 @@ impl World {
                 .extract_if(.., |_, it| *it == id)
                 .next();
             if let Some((call, _)) = answered {
-                let wallet = &mut self.devices[index].wallet;
-                wallet.handle_reply(clock, &self.setting.headers, call, body.into_response());
+                self.tell_wallet(index, call, body.into_response());
                 return Ok(true);
             }
+            self.read_ended(body.into_response().is_ok());
         }
         if let Some(at) = self.client(index).machine.poll_timeout() {
             self.net.wake(Node::Device(index), at - UNIX_TIME_AT_START);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rand::prelude::*;
-use tally_api::{Call, Cause, Refusal, Request};
+use tally_api::{Call, Cause, Refusal, Request, Response};
 use tally_kernel::KernelError;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{Grant, Hash, SigningKey};
@@ -303,14 +303,32 @@ impl World {
     }
 
     /// Its app shows the balance, without the wallet.
-    pub fn read_own_account(&mut self, index: usize) -> Result<()> {
+    pub fn read_own_account(&mut self, index: usize, by_client: bool) -> Result<()> {
         let it = &self.devices[index];
         let request =
             Call::Account(it.wallet.account()).at_least(it.store.saved.progress.seen.height);
+        if by_client && it.client.is_some() {
+            self.send_by_client(index, None, request);
+            return Ok(());
+        }
         self.ask(index, None, request)
     }
 
-    fn ask(&mut self, index: usize, call: Option<CallId>, request: Request) -> Result<()> {
+    pub fn tell_wallet(
+        &mut self,
+        index: usize,
+        call: CallId,
+        mut reply: Result<Response, Refusal>,
+    ) {
+        if let Some(it) = reply.as_mut().ok().filter(|_| self.setting.has_old_wallets) {
+            it.pool_is_full = false;
+        }
+        let clock = self.device_clock(index);
+        (self.devices[index].wallet).handle_reply(clock, &self.setting.headers, call, reply);
+    }
+
+    fn ask(&mut self, index: usize, call: Option<CallId>, mut request: Request) -> Result<()> {
+        request.is_void.take_if(|_| self.setting.has_old_wallets);
         let (it, node) = (&mut self.devices[index], Node::Device(index));
         let is_probe = request == Call::TIP.at_least(0);
         let allows_older = request.min_height < it.store.saved.progress.seen.height;
@@ -318,7 +336,7 @@ impl World {
             is_probe || !allows_older,
             "P3: a call allows an older answer"
         );
-        if let Some(call) = call.filter(|_| it.client.is_some()) {
+        if call.is_some() && it.client.is_some() {
             self.send_by_client(index, call, request);
             return Ok(());
         }
@@ -385,7 +403,7 @@ impl World {
             it.gateway = (question.gateway + 1) % self.setting.gateways;
         }
         match heard {
-            Some(reply) => _ = (it.wallet).handle_reply(clock, &self.setting.headers, call, reply),
+            Some(reply) => self.tell_wallet(index, call, reply),
             None => it.wallet.handle_lost(clock, call),
         }
         Ok(())

@@ -43,6 +43,8 @@ pub struct Setting {
     pub datagram_keys: Vec<SealingKey>,
     /// Those clients' timing.
     pub patience: Patience,
+    /// As those of 0.6.0, they mark no void, and never hear that the pool is full.
+    pub has_old_wallets: bool,
     /// How many jobs fit in a gateway's journal. Such disks are small, and are never wiped.
     pub journal_jobs: Option<usize>,
     pub provers: usize,
@@ -101,6 +103,7 @@ impl Setting {
             dispatchers: DISPATCHERS,
             zones: 1,
             patience: Patience::PHONE,
+            has_old_wallets: false,
             datagram_keys: Vec::new(),
             journal_jobs: None,
             provers: 2,

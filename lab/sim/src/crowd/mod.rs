@@ -4,6 +4,7 @@
 
 mod report;
 mod scenes;
+mod table;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,13 +12,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rand::prelude::*;
+use tally_client::Patience;
 use tally_protocol::Hash;
 use tally_timing::PROOF;
 use tally_wallet_machine::{Action, Event, Payment, Proving, Wallet};
 
 pub use self::report::Report;
 use self::report::{Sample, Tap};
-pub use self::scenes::{Fleet, Mix, Narrow, Scene};
+pub use self::scenes::{Fleet, Mix, Narrow, Scene, Trouble};
+pub use self::table::table_of_scenes;
 use crate::network::{Capacity, Network, Node};
 use crate::setting::{Setting, Time, millis};
 use crate::users::ACCOUNT_OF_DEVICE;
@@ -34,7 +37,10 @@ pub struct Crowd {
     mix: Mix,
     /// Devices. The first phone's tap is the first of `taps`.
     shops: Range<usize>,
+    listeners: Range<usize>,
     phones: Range<usize>,
+    /// For each tap, beside those of the mix.
+    further_reads: f64,
     taps: Vec<Tap>,
     /// The notes that somebody means to claim, and since when.
     unclaimed: BTreeMap<Hash, Time>,
@@ -64,7 +70,11 @@ impl Scene {
         let slots = fleet.proofs_a_second * PROOF.as_secs_f64() / self.scale as f64;
         let setting = Setting {
             zones: fleet.zones,
-            patience: self.mix.patience,
+            patience: match self.mix.is_old {
+                true => Patience::PHONE_OF_0_6,
+                false => Patience::PHONE,
+            },
+            has_old_wallets: self.mix.is_old,
             gateways: fleet.gateways.0,
             dispatchers: fleet.dispatchers.0,
             provers: (slots / SLOTS_OF_PROVER).round() as usize,
@@ -111,17 +121,20 @@ impl Scene {
     /// The error is a broken promise. How the load fared is in the report.
     pub fn play(&self) -> Result<Report> {
         let schedule = self.schedule();
-        let mut world = self.build(self.mix.shops + schedule.len())?;
+        let listeners = self.mix.listeners / self.scale;
+        let mut world = self.build(self.mix.shops + listeners + schedule.len())?;
         let shops = ACCOUNT_OF_DEVICE.len()..ACCOUNT_OF_DEVICE.len() + self.mix.shops;
         world.crowd = Some(Crowd {
             mix: self.mix.clone(),
-            phones: shops.end..world.devices.len(),
-            shops: shops.clone(),
+            phones: shops.end + listeners..world.devices.len(),
+            listeners: shops.end..shops.end + listeners,
+            shops,
+            further_reads: 0.0,
             taps: Vec::new(),
             unclaimed: BTreeMap::new(),
             counts: Sample::default(),
         });
-        let played = world.play(self, &schedule, shops);
+        let played = world.play(self, &schedule);
         let samples = played.with_context(|| format!("at {:.3?}", world.net.now))?;
         let crowd = world.crowd.take().expect("it was set above");
         Ok(Report {
@@ -135,12 +148,10 @@ impl Scene {
 
 impl World {
     /// Returns a sample for each second, from the first tap.
-    fn play(
-        &mut self,
-        scene: &Scene,
-        schedule: &[Time],
-        shops: Range<usize>,
-    ) -> Result<Vec<Sample>> {
+    fn play(&mut self, scene: &Scene, schedule: &[Time]) -> Result<Vec<Sample>> {
+        let crowd = self.crowd.as_ref().expect("it plays");
+        let [shops, listeners, phones] =
+            [&crowd.shops, &crowd.listeners, &crowd.phones].map(Range::clone);
         for index in shops.clone() {
             self.devices[index].wallet.set_watching(true);
             self.poll(Node::Device(index))?;
@@ -148,25 +159,56 @@ impl World {
         for index in shops.end..self.devices.len() {
             let distance = millis(&mut self.net.rng, 25..100);
             self.net.machine(Node::Device(index)).distance = Some(distance);
-            if self.net.chance(scene.mix.cold_share) {
+            if listeners.contains(&index) {
+                self.start_listener(index);
+            } else if self.net.chance(scene.mix.cold_share) {
                 self.start_client(index);
             }
         }
         self.run_until(FIRST_TAP)?;
         (scene.fleet.machines()).for_each(|(node, it)| self.net.set_capacity(node, it));
-        for (index, at) in (shops.end..).zip(schedule) {
+        for (index, at) in phones.zip(schedule) {
             (self.net).after(Node::Device(index), *at, move |world| world.tap(index));
         }
         let mut samples = Vec::new();
         for second in 0..=(scene.lasts.iter().sum::<Duration>() + TAIL).as_secs() {
             self.run_until(FIRST_TAP + Duration::from_secs(second))?;
-            if second == scene.lasts[0].as_secs() && !scene.mirrors_pause.is_zero() {
-                (0..self.mirrors.len())
-                    .for_each(|it| self.pause(Node::Mirror(it), scene.mirrors_pause));
-            }
             samples.push(self.sample());
+            if second == scene.lasts[0].as_secs() {
+                self.begin_trouble(scene.trouble, scene.lasts[1]);
+            } else if second == (scene.lasts[0] + scene.lasts[1]).as_secs() {
+                self.crowd.as_mut().expect("it plays").further_reads = 0.0;
+            }
         }
         Ok(samples)
+    }
+
+    fn start_listener(&mut self, index: usize) {
+        self.devices[index].is_watching = index.is_multiple_of(10);
+        self.start_client(index);
+        let delay = FIRST_TAP / 10 + (FIRST_TAP / 4).mul_f64(self.net.rng.random());
+        self.net.after(Node::Device(index), delay, move |world| {
+            world.open_app(index);
+            world.devices[index].wallet.set_listening(true);
+            Ok(())
+        });
+    }
+
+    fn begin_trouble(&mut self, trouble: Trouble, lasts: Duration) {
+        let crowd = self.crowd.as_mut().expect("it plays");
+        match trouble {
+            Trouble::None => {}
+            Trouble::MirrorsPause(lasts) => {
+                (0..self.mirrors.len()).for_each(|it| self.pause(Node::Mirror(it), lasts));
+            }
+            Trouble::Outage => {
+                (0..self.replicas.len()).for_each(|it| self.pause(Node::Replica(it), lasts));
+            }
+            Trouble::Reads(count) => crowd.further_reads = count,
+            Trouble::Reconnection(_) => {
+                (crowd.listeners.clone()).for_each(|it| self.end_sessions(it));
+            }
+        }
     }
 
     fn tap(&mut self, index: usize) -> Result<()> {
@@ -186,12 +228,15 @@ impl World {
             at: self.net.now - FIRST_TAP,
             payee,
             paid_at: None,
+            told_after: None,
         });
-        for _ in 0..(reads_a_tap + rng.random::<f64>()) as usize {
+        let further_reads = crowd.further_reads;
+        for earlier in 0..(reads_a_tap + further_reads + rng.random::<f64>()) as usize {
+            let by_client = further_reads > 0.0 && earlier as f64 >= reads_a_tap;
             let reader = self.net.rng.random_range(phones.clone());
             let delay = millis(&mut self.net.rng, 0..200);
             self.net.after(Node::Device(reader), delay, move |world| {
-                world.read_own_account(reader)
+                world.read_own_account(reader, by_client)
             });
         }
         self.open_app(index);
@@ -215,11 +260,15 @@ impl World {
         let now = self.net.now.saturating_sub(FIRST_TAP);
         match event {
             Event::Committed {
-                note: Some(note), ..
+                note: Some(note),
+                transaction,
+                ..
             } => {
                 let (tap, note) = (&mut crowd.taps[index - crowd.phones.start], *note);
                 let payee = tap.payee;
                 tap.paid_at = Some(now);
+                let age_ms = self.oracle.promised.clock_ms - transaction.receipt.header().clock_ms;
+                tap.told_after = Some(Duration::from_millis(age_ms));
                 if crowd.phones.contains(&payee) && self.net.chance(crowd.mix.claimed_share) {
                     let delay = millis(&mut self.net.rng, 0..3000);
                     crowd.unclaimed.insert(note, now + delay);
@@ -232,6 +281,10 @@ impl World {
             Event::NoteConsumed { note, .. } => {
                 crowd.counts.claims +=
                     u64::from(crowd.unclaimed.remove(&note.commitment).is_some());
+            }
+            Event::Expired { .. } => {
+                let tap = &mut crowd.taps[index - crowd.phones.start];
+                tap.told_after = Some(now.saturating_sub(tap.at + crowd.mix.deadline));
             }
             Event::Failed { .. } => crowd.counts.failures += 1,
             _ => {}

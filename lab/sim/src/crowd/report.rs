@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use super::Scene;
+use super::{Scene, Trouble};
 use crate::network::{Kind, Node, Stage};
 use crate::setting::Time;
 use crate::world::World;
@@ -16,14 +16,18 @@ const SPAN: usize = 10;
 const CALM_P99: Duration = Duration::from_secs(1);
 /// A claim that fell due this long before the end must have committed.
 const CLAIMED_WITHIN: Duration = Duration::from_secs(5);
+/// A wallet learns its outcome so soon, or so soon after the longest pause that a gateway may give it.
+const TOLD_WITHIN: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(35)];
 
 pub(super) struct Tap {
     pub at: Time,
     pub payee: usize,
     pub paid_at: Option<Time>,
+    /// How long after its commit or its deadline its wallet knew.
+    pub told_after: Option<Duration>,
 }
 
-/// Totals since the run began.
+/// Totals since the run began, but for the listeners and the watches.
 #[derive(Clone, Default)]
 pub(super) struct Sample {
     pub claims: u64,
@@ -31,6 +35,8 @@ pub(super) struct Sample {
     pub failures: u64,
     pub reads: u64,
     pub failed_reads: u64,
+    listeners: usize,
+    watches: usize,
     proofs: u64,
     dials: u64,
     blocks: u64,
@@ -51,7 +57,13 @@ pub struct Report {
 
 impl World {
     pub(super) fn sample(&self) -> Sample {
-        let mut sample = self.crowd.as_ref().expect("it plays").counts.clone();
+        let crowd = self.crowd.as_ref().expect("it plays");
+        let mut sample = crowd.counts.clone();
+        let clients = (crowd.listeners.clone()).filter_map(|it| self.devices[it].client.as_ref());
+        sample.listeners = clients.filter(|it| it.is_listening()).count();
+        let gateways = self.gateways.iter();
+        let figures = gateways.map(|it| it.machine.figures(self.epoch + self.net.now));
+        sample.watches = figures.map(|it| it.accounts + it.mailboxes).sum();
         let count = |what| *self.net.counts.get(what).unwrap_or(&0);
         (sample.proofs, sample.dials) = (count("proofs in the pool"), count("dials of phones"));
         (sample.blocks, sample.terms) = (self.oracle.report().height, self.log.term);
@@ -87,7 +99,7 @@ impl Report {
             100.0 * share
         );
         ensure!(
-            scene.peak > 1.0 || self.was_calm_at_its_peak(),
+            scene.peak > 1.0 || scene.trouble == Trouble::Outage || self.was_calm_at_its_peak(),
             "a load that fits had a p99 of {}",
             shown(self.wait(began..fell, 0.99))
         );
@@ -108,7 +120,19 @@ impl Report {
             "claims were left: {left}"
         );
         let moves = self.change(0..self.samples.len() - 1, |it| it.terms);
-        ensure!(moves == 0, "the load moved the lead: {moves} times");
+        ensure!(
+            moves == 0 || scene.trouble == Trouble::Outage,
+            "the load moved the lead: {moves} times"
+        );
+        if let Trouble::Reconnection(within) = scene.trouble {
+            let back = self.listeners_back_after();
+            ensure!(
+                back.is_some_and(|it| it <= within),
+                "listeners were not back in time: {back:?}"
+            );
+        }
+        let [_, untold] = self.late_outcomes();
+        ensure!(untold == 0, "outcomes came late: {untold}");
         Ok(())
     }
 
@@ -140,16 +164,52 @@ impl Report {
         last.failed_reads as f64 / last.reads.max(1) as f64
     }
 
+    /// From the trouble's start until 99 in 100 listen, and go on doing so.
+    fn listeners_back_after(&self) -> Option<Duration> {
+        let ([began, ..], all) = (self.turning_points(), self.scene.mix.listeners);
+        let is_short = |it: &Sample| 100 * it.listeners * self.scene.scale < 99 * all;
+        let from = self.samples.iter().rposition(is_short)? + 1;
+        (from < self.samples.len()).then(|| Duration::from_secs(from.saturating_sub(began) as u64))
+    }
+
+    /// By the clock, and with the longest pause excused. Neither runs in an outage.
+    fn late_outcomes(&self) -> [usize; 2] {
+        let [began, fell, end] = self.turning_points().map(|it| Time::from_secs(it as u64));
+        let late_by = |tap: &Tap| {
+            let due = tap.at + self.scene.mix.deadline;
+            let outage = match self.scene.trouble {
+                Trouble::Outage if tap.paid_at.is_none() => fell.saturating_sub(due.max(began)),
+                _ => Duration::ZERO,
+            };
+            (tap.told_after.unwrap_or(end.saturating_sub(due))).saturating_sub(outage)
+        };
+        let count = |limit| self.taps.iter().filter(|it| late_by(it) > limit).count();
+        TOLD_WITHIN.map(|limit| count(limit) * self.scene.scale)
+    }
+
+    /// The heads of [`Self::in_a_line`].
+    pub const COLUMNS: &str =
+        " limit  paid  p99 s  calm s  late by clock  no read  claims left  watches  listen s";
+
     pub fn in_a_line(&self) -> String {
-        let calm = self
-            .calm_after()
-            .map_or("never".into(), |it| format!("after {} s", it.as_secs()));
+        let [began, fell, _] = self.turning_points();
+        let seconds =
+            |it: Option<Duration>| it.map_or("never".into(), |it| it.as_secs().to_string());
+        let most_watches = self.samples.iter().map(|it| it.watches).max().unwrap_or(0);
         format!(
-            "payers got {:.0}% of {:.0}; calm {calm}; {:.1}% of reads failed; {} claims left",
-            100.0 * self.worst_share(),
+            "{:>6.0} {:>4.0}% {:>6} {:>7} {:>14} {:>7.1}% {:>12} {:>8} {:>9}",
             self.scene.limit,
+            100.0 * self.worst_share(),
+            shown(self.wait(began..fell, 0.99)),
+            seconds(self.calm_after()),
+            self.late_outcomes()[0],
             100.0 * self.failed_reads(),
-            self.claims_left()
+            self.claims_left(),
+            most_watches * self.scene.scale,
+            match self.scene.trouble {
+                Trouble::Reconnection(_) => seconds(self.listeners_back_after()),
+                _ => String::new(),
+            }
         )
     }
 
@@ -225,6 +285,10 @@ impl Report {
             |it| it.dials,
         ];
         (counts.into_iter()).try_for_each(|of| write!(f, " {:>7.0}", rate(of)))?;
+        let last = &self.samples[span.end];
+        for count in [last.listeners, last.watches] {
+            write!(f, " {:>7}", count * self.scene.scale)?;
+        }
         let blocks = self.change(span.clone(), |it| it.blocks) as f64 / span.len() as f64;
         write!(
             f,
@@ -256,7 +320,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(
             f,
-            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs no read  UDP in dropped   dials blocks \
+            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs no read  UDP in dropped   dials  listen watches blocks \
              terms  gateway dispatch  replica  (% of cores/link); replicas' MB/s"
         )?;
         let [began, fell, end] = self.turning_points();
@@ -269,7 +333,7 @@ impl Display for Report {
             ),
         };
         (rows.into_iter()).try_for_each(|span| self.write_span(f, span))?;
-        write!(f, "{}", self.in_a_line())
+        write!(f, "{}\n{}", Self::COLUMNS, self.in_a_line())
     }
 }
 

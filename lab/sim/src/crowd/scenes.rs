@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use tally_client::Patience;
-
 use crate::network::{Capacity, Node};
 
 const fn seconds(count: u64) -> Duration {
@@ -24,8 +22,7 @@ pub struct Scene {
     /// Taps a second, as multiples of the limit: outside the trouble, and during it.
     pub calm: f64,
     pub peak: f64,
-    /// The mirrors do not run for the first so much of the trouble.
-    pub mirrors_pause: Duration,
+    pub trouble: Trouble,
     /// How long the first calm, the trouble and the second calm last.
     pub lasts: [Duration; 3],
     /// In each 10 s of the trouble, payers must get this share of the limit, or of their taps if those are fewer.
@@ -36,6 +33,20 @@ pub struct Scene {
     pub failed_reads: f64,
     /// Whether the second calm is long enough for all claims.
     pub finishes_claims: bool,
+}
+
+/// What happens beside the change of load.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trouble {
+    None,
+    /// For the first so much of it.
+    MirrorsPause(Duration),
+    /// No replica runs.
+    Outage,
+    /// Each tap comes with so many further reads, which cold phones send by datagram.
+    Reads(f64),
+    /// Every listener's connection breaks as it begins. They must all be back within so long.
+    Reconnection(Duration),
 }
 
 /// How many machines each role has, and what one of them can carry.
@@ -54,8 +65,11 @@ pub struct Mix {
     pub deadline: Duration,
     /// Of phones. Such a one has no session, and runs the real client.
     pub cold_share: f64,
-    pub patience: Patience,
+    /// Phones and wallets behave as those of 0.6.0 do.
+    pub is_old: bool,
     pub reads_a_tap: f64,
+    /// Phones that hold a session and wait for a note. One in ten expects money, and so holds two.
+    pub listeners: usize,
     /// Payees that always listen and claim, and their share of the payments.
     pub shops: usize,
     pub shops_share: f64,
@@ -140,8 +154,9 @@ impl Scene {
             mix: Mix {
                 deadline,
                 cold_share,
-                patience: Patience::PHONE,
+                is_old: false,
                 reads_a_tap: 3.0,
+                listeners: 0,
                 shops: 2,
                 shops_share: 0.2,
                 claimed_share: 0.8,
@@ -149,7 +164,7 @@ impl Scene {
             limit,
             calm: 0.5,
             peak,
-            mirrors_pause: Duration::ZERO,
+            trouble: Trouble::None,
             lasts: [seconds(10), seconds(20), calm_within + seconds(10)],
             share: if is_gateway && peak > 4.0 { 0.5 } else { 0.9 },
             calm_within,
@@ -200,8 +215,9 @@ impl Scene {
             mix: Mix {
                 deadline: seconds(20),
                 cold_share: 0.0,
-                patience: Patience::PHONE,
+                is_old: false,
                 reads_a_tap: 11.0,
+                listeners: 0,
                 shops: 54,
                 shops_share: 0.2,
                 claimed_share: 0.8,
@@ -209,7 +225,7 @@ impl Scene {
             limit: 100.0,
             calm: 1.0,
             peak: 1.0,
-            mirrors_pause: seconds(3),
+            trouble: Trouble::MirrorsPause(seconds(3)),
             lasts: [seconds(4), seconds(10), seconds(8)],
             share: 0.9,
             calm_within: Duration::ZERO,
@@ -218,15 +234,50 @@ impl Scene {
         }
     }
 
-    /// The same with the repeats and probes of 0.6.0's client, of which less is asked. Its wallet is today's.
+    /// No replica runs for 45 s, while taps go on at 0.6 of a stage's limit.
+    pub fn outage(narrow: Narrow, cold_share: f64, deadline: Duration) -> Self {
+        let it = Self::past_the_limit(narrow, 0.6, cold_share, deadline);
+        let calm_within = seconds(5) + deadline;
+        Self {
+            calm: it.peak,
+            trouble: Trouble::Outage,
+            lasts: [seconds(5), seconds(45), calm_within + seconds(10)],
+            share: 0.0,
+            calm_within,
+            failed_reads: 1.0,
+            ..it
+        }
+    }
+
+    /// Reads rise elevenfold, while taps go on at half of a stage's limit.
+    pub fn storm_of_reads(narrow: Narrow, cold_share: f64) -> Self {
+        let it = Self::past_the_limit(narrow, 0.5, cold_share, seconds(8));
+        Self {
+            trouble: Trouble::Reads(10.0 * it.mix.reads_a_tap),
+            lasts: [seconds(5), seconds(20), seconds(15)],
+            calm_within: seconds(5),
+            ..it
+        }
+    }
+
+    /// 100,000 listeners lose their connections at once, while taps go on at half of the gateways' limit.
+    /// Their handshakes and subscriptions alone take those cores 22 s.
+    pub fn reconnection() -> Self {
+        let mut it = Self::past_the_limit(Narrow::GatewayCores, 0.5, 0.8, seconds(8));
+        it.fleet.gateways.1.cores = 0.25;
+        it.mix.listeners = 100_000;
+        Self {
+            limit: 2.5 * it.limit,
+            trouble: Trouble::Reconnection(seconds(90)),
+            lasts: [seconds(5), seconds(90), seconds(10)],
+            ..it
+        }
+    }
+
+    /// The same with wallets of 0.6.0, of which less is asked.
     #[must_use]
     pub fn with_old_clients(mut self) -> Self {
-        self.mix.patience = Patience {
-            is_frugal: false,
-            check_period_in_a_silence: Patience::PHONE.check_period,
-            longest_payment: Duration::ZERO,
-            ..Patience::PHONE
-        };
+        self.mix.is_old = true;
         (self.share, self.calm_within) = (0.5, self.calm_within + seconds(10));
         self.lasts[2] += seconds(10);
         self
@@ -237,7 +288,7 @@ impl Scene {
     pub fn control(self, peak: f64) -> Self {
         Self {
             peak,
-            mirrors_pause: Duration::ZERO,
+            trouble: Trouble::None,
             lasts: [seconds(2), seconds(10), seconds(5)],
             calm_within: Duration::ZERO,
             failed_reads: 0.0,

@@ -48,6 +48,13 @@ impl Patience {
         check_period_in_a_silence: HICCUP.saturating_mul(2),
         longest_payment: OVERDUE,
     };
+    /// For simulations of a network whose phones have not been updated.
+    pub const PHONE_OF_0_6: Self = Self {
+        is_frugal: false,
+        longest_payment: Duration::ZERO,
+        check_period_in_a_silence: Self::PHONE.check_period,
+        ..Self::PHONE
+    };
     pub const BACK_END: Self = Self {
         // A busy link brings receipts with every block, and then needs no ping.
         quiet: Duration::from_millis(150),

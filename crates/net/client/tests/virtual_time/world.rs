@@ -35,12 +35,7 @@ const BURST: Duration = ms(400);
 const HANDSHAKE_COST: u32 = 3;
 
 /// As a wallet of 0.6.0 behaves.
-pub const RELEASED: Patience = Patience {
-    is_frugal: false,
-    longest_payment: Duration::ZERO,
-    check_period_in_a_silence: Patience::PHONE.check_period,
-    ..Patience::PHONE
-};
+pub const RELEASED: Patience = Patience::PHONE_OF_0_6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Errand {
