@@ -8,9 +8,8 @@ use tally_api::{Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Config, Figures, Gate, Gateway, Output, Probed, Queue, Read, ReadId, ReadKind, Receipts, RosterAnswer,
-    Slice, StreamId, Verdicts,
-    limits::TICK,
+    Config, Figures, Gate, Gateway, Output, Probed, Queue, Read, ReadId, ReadKind, Receipts,
+    RosterAnswer, Slice, StreamId, Verdicts, limits::TICK,
 };
 use tally_node::{NodeFolder, Tls, threads};
 use tally_pool_link::{Command, Event};

@@ -176,7 +176,11 @@ pub fn end_nap() {
 
 /// How long a door's task lately waited for its turn on its thread.
 pub fn turn_wait() -> Duration {
-    Duration::from_nanos(THREADS.get().map_or(0, |it| it.turn_wait_nanos.load(Relaxed)))
+    Duration::from_nanos(
+        THREADS
+            .get()
+            .map_or(0, |it| it.turn_wait_nanos.load(Relaxed)),
+    )
 }
 
 /// How long to put off more of some `work` that only brings in new calls.

@@ -73,7 +73,12 @@ impl Cores {
 
     /// The rate to let in, if the gate `is_closed` or must close. The gateway has just `carried` so much a
     /// second, and `least` is let in however long the queues are. `proved_share` of the calls were `Submit`s.
-    pub fn tick(&mut self, [carried, least]: [f64; 2], proved_share: f64, is_closed: bool) -> Option<f64> {
+    pub fn tick(
+        &mut self,
+        [carried, least]: [f64; 2],
+        proved_share: f64,
+        is_closed: bool,
+    ) -> Option<f64> {
         let waits = std::mem::take(&mut self.shortest).into_iter().flatten();
         let wait = waits.max().unwrap_or_default();
         let long_wait = LONG_WAIT.max(PROVED_QUEUE.mul_f64(proved_share.powi(2)));

@@ -124,7 +124,9 @@ impl Gate {
         it.span.chores += work;
         it.totals[kind as usize].served += 1;
         let meter = it.work.as_mut();
-        meter.map_or(Duration::ZERO, |it| it.reserve(now, kind, work, LONGEST_DELAY))
+        meter.map_or(Duration::ZERO, |it| {
+            it.reserve(now, kind, work, LONGEST_DELAY)
+        })
     }
 
     /// Some work has waited so long for the gateway's cores. A queue that reports at all must also report
@@ -219,7 +221,10 @@ impl State {
 
     fn refuse(&mut self, now: Instant, kind: Kind, work: f64) -> Duration {
         self.span.refusals += work;
-        if matches!(kind, Kind::Payments | Kind::Retries | Kind::Bulk | Kind::Claims) {
+        if matches!(
+            kind,
+            Kind::Payments | Kind::Retries | Kind::Bulk | Kind::Claims
+        ) {
             self.shed_a_job_at = Some(now);
         }
         self.totals[kind as usize].shed += 1;
@@ -250,11 +255,22 @@ impl State {
         // The doors may let in more than the table takes.
         let taken = report.calls as f64 * (span.work / span.calls.max(1) as f64).max(1.0);
         let least = (LEAST_WORK / self.scale).max(WORK_PER_REFUSAL * span.refusals / seconds);
-        let (carried, proved) = ((taken + span.chores) / seconds, span.proved_calls as f64 / span.calls.max(1) as f64);
+        let (carried, proved) = (
+            (taken + span.chores) / seconds,
+            span.proved_calls as f64 / span.calls.max(1) as f64,
+        );
         let rate = (self.cores).tick([carried, least], proved, self.work.is_some());
-        steer(&mut self.work, now, rate.map(|it| (it, self.cores.is_strained())));
+        steer(
+            &mut self.work,
+            now,
+            rate.map(|it| (it, self.cores.is_strained())),
+        );
         let least = LEAST_JOBS / self.scale;
-        steer(&mut self.jobs, now, (report.jobs).map(|it| (it.0.max(least), it.1)));
+        steer(
+            &mut self.jobs,
+            now,
+            (report.jobs).map(|it| (it.0.max(least), it.1)),
+        );
 
         let is_open = self.is_open();
         for crowd in &mut self.crowds {

@@ -14,7 +14,10 @@ use std::{
 use tally_timing::{HICCUP, STALL};
 
 use super::JobId;
-use crate::{gate::weight_of_jobs, limits::{PROVED_QUEUE, SILENCE}};
+use crate::{
+    gate::weight_of_jobs,
+    limits::{PROVED_QUEUE, SILENCE},
+};
 
 /// What the way to the provers may take and hold no queue. So may a batch's way to its receipts, beyond a
 /// block's interval and the replicas' distances.
@@ -109,7 +112,8 @@ impl Admission {
 
     /// How long jobs queue behind the table, while the gate meters them.
     pub fn backlog(&self) -> Duration {
-        self.rate.map_or(Duration::ZERO, |_| self.queue.min(5 * STALL))
+        self.rate
+            .map_or(Duration::ZERO, |_| self.queue.min(5 * STALL))
     }
 
     pub fn job_came(&mut self, has_proof: bool) {

@@ -1,6 +1,9 @@
 //! What the clock says about jobs: patience, orphans, expired references and callers' waits.
 
-use std::{cmp::Reverse, time::{Duration, Instant}};
+use std::{
+    cmp::Reverse,
+    time::{Duration, Instant},
+};
 
 use tally_api::{Cause, Refusal};
 

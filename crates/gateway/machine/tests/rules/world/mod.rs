@@ -365,7 +365,9 @@ impl World {
 
     pub fn request(&mut self, request: Request) -> Phone {
         let (phone, network) = (Phone::default(), self.ledger.tip().network);
-        if let Some(refusal) = (self.gateway.gate()).refusal_for(self.now, self.client, &request.call) {
+        if let Some(refusal) =
+            (self.gateway.gate()).refusal_for(self.now, self.client, &request.call)
+        {
             phone.hear(refusal.into());
             return phone;
         }
