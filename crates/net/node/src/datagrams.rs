@@ -115,7 +115,8 @@ impl DatagramSocket {
                 }
                 count = (self.receive(&mut space, &mut about).now_or_never()).unwrap_or(0);
             }
-            has_unopened = server.end_turn(unix_time());
+            server.handle_socket(unix_time(), count == BATCH_SIZE);
+            has_unopened = server.end_turn(unix_time()) || count == BATCH_SIZE;
             if has_unopened {
                 yield_now().await;
             }

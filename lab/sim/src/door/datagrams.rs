@@ -2,11 +2,13 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tally_api::serve::{Condition, DatagramServer, Handler, Incoming};
+use tally_api::serve::{self, Condition, ConnectionId, DatagramServer, Handler, Incoming};
+use tally_api::{Refusal, Request};
 use tally_client::machine::Socket;
-use tally_gateway_machine::{Client, limits::TICK};
+use tally_gateway_machine::{Client, Gate, limits::TICK};
 use tally_kernel::SealingSecret;
 
 use super::{Caller, Way};
@@ -16,6 +18,9 @@ use crate::world::World;
 
 /// The real socket is read so often before any request is opened or any reply is sent.
 const PACKETS_IN_A_TURN: usize = 256;
+/// To open a request and seal its reply, and to send a packet. `journal/gate.md` derives them.
+const OPENING: Duration = Duration::from_micros(16);
+const SENDING: Duration = Duration::from_micros(5);
 
 /// A device and its socket. A packet that came in a TLS hello has none.
 type Sender = Option<(usize, Socket)>;
@@ -26,23 +31,43 @@ pub struct Datagrams {
     read_in_turn: usize,
 }
 
-/// What the server has handed over, and what it tells phones of the gateway.
-#[derive(Default)]
-struct Porch(Mutex<(Vec<Incoming>, Condition)>);
+/// Stands in for the real door.
+struct Porch {
+    gate: Arc<Gate>,
+    state: Mutex<State>,
+}
+
+struct State {
+    now: Instant,
+    /// Since the last turn.
+    calls: Vec<Incoming>,
+    opened: u32,
+    condition: Condition,
+}
 
 impl Porch {
-    fn lock(&self) -> MutexGuard<'_, (Vec<Incoming>, Condition)> {
-        self.0.lock().expect("there is one thread")
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("there is one thread")
     }
 }
 
 impl Handler for Porch {
+    fn refusal_for(&self, connection: ConnectionId, request: &Request) -> Option<Refusal> {
+        let mut state = self.lock();
+        state.opened += 1;
+        (self.gate).refusal_for(state.now, connection.into(), &request.call)
+    }
+
+    fn waited(&self, socket: serve::Socket, wait: Duration) {
+        self.gate.waited(socket.into(), wait);
+    }
+
     fn handle(self: &Arc<Self>, calls: Vec<Incoming>) {
-        self.lock().0.extend(calls);
+        self.lock().calls.extend(calls);
     }
 
     fn condition(&self) -> Condition {
-        self.lock().1
+        self.lock().condition
     }
 }
 
@@ -52,7 +77,15 @@ pub fn datagram_secret(gateway: usize) -> SealingSecret {
 
 impl World {
     pub(super) fn serve_datagrams(&mut self, index: usize) {
-        let porch = Arc::new(Porch::default());
+        let porch = Arc::new(Porch {
+            gate: self.gateways[index].machine.gate(),
+            state: Mutex::new(State {
+                now: self.epoch + self.net.now,
+                calls: Vec::new(),
+                opened: 0,
+                condition: Condition::default(),
+            }),
+        });
         let server = DatagramServer::new(porch.clone(), datagram_secret(index), self.unix_time());
         self.door(index).datagrams = Some(Datagrams {
             server: server.with_salt(index as u64),
@@ -62,7 +95,7 @@ impl World {
         self.net
             .every(Node::Gateway(index), TICK / 2, move |world| {
                 let figures = (world.gateways[index].machine).figures(world.epoch + world.net.now);
-                porch.lock().1 = Condition {
+                porch.lock().condition = Condition {
                     is_turning_away: figures.unfit.is_some(),
                     shared_delay: figures.shared_delay,
                 };
@@ -90,11 +123,19 @@ impl World {
     }
 
     fn end_turn(&mut self, index: usize) -> Result<()> {
-        let now = self.unix_time();
+        let (now, instant, node) = (
+            self.unix_time(),
+            self.epoch + self.net.now,
+            Node::Gateway(index),
+        );
+        let has_more = self.net.has_unread_datagrams(node);
         let it = self.datagrams(index);
-        it.read_in_turn = 0;
+        (it.read_in_turn, it.porch.lock().now) = (0, instant);
+        it.server.handle_socket(now, has_more);
         it.server.end_turn(now);
-        let calls = std::mem::take(&mut it.porch.lock().0);
+        let calls = std::mem::take(&mut it.porch.lock().calls);
+        let opened = std::mem::take(&mut it.porch.lock().opened);
+        self.net.spend(node, Kind::Datagram, OPENING * opened);
         for Incoming { request, responder } in calls {
             self.net.note(Node::Gateway(index), "calls by datagram");
             let client = Client::Datagram(responder.connection().0);
@@ -125,6 +166,8 @@ impl World {
         };
         for (to, packet) in packets {
             if let Some((device, socket)) = to {
+                self.net
+                    .spend(Node::Gateway(index), Kind::Datagram, SENDING);
                 let message = Kind::Datagram.sized(packet.len());
                 (self.net).post(
                     Node::Gateway(index),

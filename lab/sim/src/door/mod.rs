@@ -1,31 +1,36 @@
 //! A gateway's doors: calls come in by them, and replies go out.
 
 mod datagrams;
-mod rounds;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::Result;
-use tally_api::{Call, CallBody, ReplyBody, Request, serve::Responder};
+use tally_api::{
+    Call, CallBody, ReplyBody, Request,
+    serve::{Chore, Responder},
+};
 use tally_client::machine::{self as client, Socket};
-use tally_gateway_machine::{self as machine, Client, Decoded};
+use tally_gateway_machine::{self as machine, Client, Decoded, Queue};
 use tally_protocol::{Intent, VERSION};
 
 use self::datagrams::Datagrams;
 pub use self::datagrams::datagram_secret;
-use self::rounds::Rounds;
 use crate::device::Question;
 use crate::network::{Kind, LinkId, Message, Node};
 use crate::world::World;
+
+/// What the table takes for a call that was let in, and a door for a ping. `journal/gate.md` derives them.
+const TRANSACTION: Duration = Duration::from_micros(32);
+const READ: Duration = Duration::from_micros(7);
+const PING: Duration = Duration::from_micros(27);
 
 #[derive(Default)]
 pub struct Door {
     /// Where some phones run the real client.
     datagrams: Option<Datagrams>,
-    /// Where the cores are counted.
-    rounds: Option<Rounds>,
     /// By session and call: whether its caller has gone.
     under_way: BTreeMap<(LinkId, u64), Rc<Cell<bool>>>,
 }
@@ -76,14 +81,14 @@ impl World {
         if !self.setting.datagram_keys.is_empty() {
             self.serve_datagrams(index);
         }
-        if self.net.has_capacity(Node::Gateway(index)) {
-            self.begin_round(index);
-        }
+        self.gateways[index]
+            .machine
+            .gate()
+            .set_scale(self.net.scale);
     }
 
     /// Follows each poll of the gateway's machine.
     pub fn poll_door(&mut self, index: usize) {
-        self.charge_for_work(index);
         self.send_datagrams(index);
     }
 
@@ -99,7 +104,7 @@ impl World {
             Ok(())
         });
         let client = Client::Connection(question.device as u64);
-        self.hand_over(index, client, Caller { question, way })
+        self.ask_gate(index, client, Caller { question, way })
     }
 
     pub fn message_arrived(&mut self, session: Session, message: client::Message) -> Result<()> {
@@ -111,7 +116,7 @@ impl World {
             Ok(())
         });
         if message.ping {
-            self.write_to(session, None);
+            self.answer_ping(session);
         }
         for (id, body) in message.calls {
             let is_gone = Rc::new(Cell::new(false));
@@ -122,7 +127,7 @@ impl World {
                 question: Question::heard(self.net.now, index, body.try_into()?),
                 way: Way::Session(session, id, is_gone),
             };
-            self.hand_over(index, Client::Connection(link), caller)?;
+            self.ask_gate(index, Client::Connection(link), caller)?;
         }
         for id in message.cancels {
             let cancelled = self.door(index).under_way.remove(&(link, id));
@@ -131,7 +136,61 @@ impl World {
         Ok(())
     }
 
+    fn answer_ping(&mut self, session: Session) {
+        let (index, now) = (session.socket.server, self.epoch + self.net.now);
+        let node = Node::Gateway(index);
+        self.net.spend(node, Kind::Call, PING / 2);
+        let answer = move |world: &mut World| {
+            world.net.spend(node, Kind::Call, PING / 2);
+            world.write_to(session, None);
+        };
+        match self.gateways[index]
+            .machine
+            .gate()
+            .delay_for(now, Chore::Ping)
+        {
+            Duration::ZERO => answer(self),
+            delay => self.net.after(node, delay, move |world| {
+                answer(world);
+                Ok(())
+            }),
+        }
+    }
+
+    /// For a call on a session.
+    fn ask_gate(&mut self, index: usize, client: Client, caller: Caller) -> Result<()> {
+        let (gate, now) = (
+            self.gateways[index].machine.gate(),
+            self.epoch + self.net.now,
+        );
+        gate.waited(
+            Queue::Session,
+            self.net.behind(Node::Gateway(index), Kind::Call),
+        );
+        match gate.refusal_for(now, client, &caller.question.request.call) {
+            Some(refusal) => self.reply_to(index, caller, refusal.into()),
+            None => self.hand_over(index, client, caller),
+        }
+    }
+
     fn hand_over(&mut self, index: usize, client: Client, caller: Caller) -> Result<()> {
+        let (node, came) = (Node::Gateway(index), self.net.now);
+        if !self.net.has_capacity(node) {
+            return self.take_call(index, client, caller);
+        }
+        let work = match caller.question.request.call {
+            Call::Prove { .. } | Call::Submit { .. } => TRANSACTION,
+            _ => READ,
+        };
+        (self.net).work(node, work * self.net.scale as u32, move |world| {
+            let gate = world.gateways[index].machine.gate();
+            gate.waited(Queue::Table, world.net.now - came);
+            world.take_call(index, client, caller)
+        });
+        Ok(())
+    }
+
+    fn take_call(&mut self, index: usize, client: Client, caller: Caller) -> Result<()> {
         let (network, request) = (self.setting.genesis().network(), &*caller.question.request);
         let call = Decoded::new(&network, request.clone(), VERSION.into())?;
         if let Call::Prove { intent, .. } | Call::Submit { intent, .. } = &request.call {

@@ -101,6 +101,21 @@ impl Network {
         cores.is_some_and(|it| it.bytes_in((None, Kind::Datagram)) > 0)
     }
 
+    /// For how long that kind of message has always been waiting for the node's cores.
+    pub fn behind(&self, node: Node, kind: Kind) -> Duration {
+        let cores =
+            |it: &Hardware| it.stations[Stage::Cores as usize].behind(self.now, (None, kind));
+        self.hardware.get(&node).map_or(Duration::ZERO, cores)
+    }
+
+    /// Has the thread that takes that kind of message spend so much more on a call, before its next one.
+    pub fn spend(&mut self, node: Node, kind: Kind, cpu: Duration) {
+        if let Some(it) = self.hardware.get_mut(&node) {
+            let takes = (cpu * self.scale as u32).div_f64(it.capacity.cores);
+            it.stations[Stage::Cores as usize].spend(self.now, (None, kind), takes);
+        }
+    }
+
     /// Whether a stream's writer may go on.
     pub fn has_room(&mut self, link: LinkId, from: Node) -> bool {
         let purpose = self.links.get(&link).and_then(|it| it.purpose);
@@ -133,7 +148,7 @@ impl Network {
             bytes: 0,
             item: delivery,
         };
-        it.stations[Stage::Cores as usize].push((None, Kind::Local), job);
+        it.stations[Stage::Cores as usize].push(self.now, (None, Kind::Local), job);
         self.serve(node, Stage::Cores);
     }
 
@@ -184,7 +199,7 @@ impl Network {
             *it.sent_bytes.entry(message.kind).or_default() += cost.bytes;
         }
         let item = delivery;
-        station.push(line, Job { takes, bytes, item });
+        station.push(self.now, line, Job { takes, bytes, item });
         self.serve(node, stage);
         None
     }

@@ -99,12 +99,13 @@ impl Kind {
             HangUp | Probe | Roster | Follow | Grant | Stored | Heartbeat | Attestation => {
                 (PACKET_US, 0.0, Growth::None)
             }
-            Datagram => (27.0, 0.0, Growth::InNumber),
+            // To read it. The door adds what it opens and sends.
+            Datagram => (4.0, 0.0, Growth::InNumber),
             // The kernel answers it.
             Syn => (0.0, 0.0, Growth::InNumber),
             Handshake => (83.0, 0.0, Growth::InNumber),
             // That of a refusal. The door adds the rest, once the call is served.
-            Call => (5.5, 0.0, Growth::InNumber),
+            Call => (2.0, 0.0, Growth::InNumber),
             Read => (PACKET_US, 0.0, Growth::InNumber),
             // What is left of a served read's 18 µs, after its call and its turn.
             Answer => (9.0, 0.0, Growth::InNumber),

@@ -20,6 +20,8 @@ struct Line<T> {
     bytes: usize,
     /// The time that it has had, on a clock that all lines share.
     had: Duration,
+    /// When it was last empty.
+    filled_at: Time,
 }
 
 pub struct Station<L, T> {
@@ -53,19 +55,36 @@ impl<L: Copy + Ord, T> Station<L, T> {
         self.lines.get(&line).map_or(0, |it| it.bytes)
     }
 
+    /// For how long the line has not been empty.
+    pub fn behind(&self, now: Time, line: L) -> Duration {
+        let line = self.lines.get(&line).filter(|it| !it.jobs.is_empty());
+        line.map_or(Duration::ZERO, |it| now - it.filled_at)
+    }
+
+    /// The job that has just left that line has turned out to take so much longer.
+    pub fn spend(&mut self, now: Time, name: L, more: Duration) {
+        (self.free_at, self.busy) = (self.free_at.max(now) + more, self.busy + more);
+        if let Some(line) = self.lines.get_mut(&name) {
+            let has_turn = self.turns.remove(&(line.had, name));
+            line.had += more;
+            self.turns.extend(has_turn.then_some((line.had, name)));
+        }
+    }
+
     /// The job at the head of each line.
     pub fn heads(&self) -> impl Iterator<Item = &T> {
         (self.turns.iter()).map(|(_, name)| &self.lines[name].jobs[0].item)
     }
 
-    pub fn push(&mut self, name: L, job: Job<T>) {
+    pub fn push(&mut self, now: Time, name: L, job: Job<T>) {
         let line = self.lines.entry(name).or_insert_with(|| Line {
             jobs: VecDeque::new(),
             bytes: 0,
             had: Duration::ZERO,
+            filled_at: now,
         });
         if line.jobs.is_empty() {
-            line.had = line.had.max(self.level);
+            (line.had, line.filled_at) = (line.had.max(self.level), now);
             self.turns.insert((line.had, name));
         }
         line.bytes += job.bytes;
@@ -134,7 +153,7 @@ mod tests {
             let jobs =
                 Vec::from_iter((0..50).map(|_| (rng.random_range(0..5), rng.random_range(0..9))));
             for (index, (line, ms)) in jobs.iter().enumerate() {
-                station.push(*line, job(*ms, index));
+                station.push(Time::ZERO, *line, job(*ms, index));
             }
             let ended = play(&mut station, Time::ZERO, Time::MAX / 2);
             let work = jobs.iter().map(|it| it.1).sum::<u32>() * MS;
@@ -149,18 +168,18 @@ mod tests {
     #[test]
     fn a_small_job_passes_another_lines_backlog_but_not_the_buffer() {
         let mut station = Station::new(MS, 20 * MS);
-        station.push(0, job(1000, 0));
+        station.push(Time::ZERO, 0, job(1000, 0));
         assert_eq!(play(&mut station, Time::ZERO, 500 * MS), []);
-        station.push(1, job(1, 1));
+        station.push(500 * MS, 1, job(1, 1));
         assert_eq!(play(&mut station, 500 * MS, 600 * MS), [(522 * MS, 1)]);
     }
 
     #[test]
     fn a_line_that_was_idle_gets_half_of_the_time_and_no_more() {
         let mut station = Station::new(MS, Duration::ZERO);
-        station.push(0, job(1000, 0));
+        station.push(Time::ZERO, 0, job(1000, 0));
         play(&mut station, Time::ZERO, 500 * MS);
-        station.push(1, job(100, 1));
+        station.push(500 * MS, 1, job(100, 1));
         assert_eq!(play(&mut station, 500 * MS, 900 * MS), [(700 * MS, 1)]);
     }
 }

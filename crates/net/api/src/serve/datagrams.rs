@@ -18,7 +18,7 @@ use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 use tokio::sync::mpsc;
 
 use super::{
-    CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, directory,
+    CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, Socket, directory,
     receipts::{PaymentTime, SecondCopies},
     replays::{Freshness, SharedReplays},
 };
@@ -55,6 +55,10 @@ const UNOPENED_WAIT: Duration = HICCUP.saturating_mul(3);
 /// About what a door can open in that time.
 const MAX_UNOPENED: usize = 1 << 15;
 
+/// A socket that has not been empty for this long is emptied with no answer. Its packets may be old, and
+/// nothing else is cheap enough to be sure of catching up.
+const EMPTIED_AFTER: Duration = HICCUP.saturating_mul(3);
+
 /// One door's datagrams. `A` is where a packet came from, and so where its answer goes.
 pub struct DatagramServer<H, A> {
     handler: Arc<H>,
@@ -66,6 +70,8 @@ pub struct DatagramServer<H, A> {
     clock: Arc<AtomicU64>,
     /// The newer generation, then the older.
     arriving: [HashMap<(A, u64), Parts>; 2],
+    /// Since when its socket has had more to read.
+    behind_since: Option<Duration>,
     /// Oldest first.
     unopened: VecDeque<Sealed<A>>,
     /// So many of those, from the newest, came in this turn and have had no answer.
@@ -103,6 +109,13 @@ impl<A> Sealed<A> {
             part: &self.bytes,
         }
     }
+}
+
+enum Begun {
+    Payment,
+    Read(CallerId),
+    /// Its reply goes out in this turn, so it needs no acknowledgement.
+    Refused,
 }
 
 struct Exchange<A> {
@@ -148,6 +161,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             salt: rand::random(),
             clock: Arc::default(),
             arriving: Default::default(),
+            behind_since: None,
             unopened: VecDeque::new(),
             unacknowledged: 0,
             under_way: HashMap::new(),
@@ -164,6 +178,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
 
     /// A new request waits for [`Self::end_turn`], since several are far cheaper to open together.
     pub fn handle_packet(&mut self, now: Duration, from: A, bytes: &[u8]) {
+        if self.behind(now) >= EMPTIED_AFTER {
+            return;
+        }
         let Some(packet) = Packet::decode(bytes).filter(|it| it.kind == Kind::Request) else {
             return;
         };
@@ -200,6 +217,17 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         }
     }
 
+    /// For a door with a socket, before it ends a turn.
+    pub fn handle_socket(&mut self, now: Duration, has_more: bool) {
+        self.behind_since = has_more.then(|| self.behind_since.unwrap_or(now));
+        let unopened = now.saturating_sub(self.unopened.front().map_or(now, |it| it.came));
+        (self.handler).waited(Socket::Datagrams, self.behind(now).max(unopened));
+    }
+
+    fn behind(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.behind_since.unwrap_or(now))
+    }
+
     /// Opens the oldest requests, and hands their calls to the handler. Returns whether some still wait.
     pub fn end_turn(&mut self, now: Duration) -> bool {
         self.clock.store(now.as_millis() as u64, Relaxed);
@@ -217,8 +245,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
                     self.known.remove(&(request.from, request.call));
                     self.signal(request.from, &request.as_packet(), Kind::UseSession);
                 }
+                Some(Begun::Refused) => {}
                 Some(_) if place < first_new => {}
-                Some((caller, false)) if request.copy & FRUGAL != 0 => {
+                Some(Begun::Read(caller)) if request.copy & FRUGAL != 0 => {
                     self.quiet_reads
                         .push_back((now + ACKNOWLEDGEMENT_DELAY, caller));
                 }
@@ -249,7 +278,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         context: &mut Context<'_>,
     ) -> Poll<Vec<(A, Vec<u8>)>> {
         while let Poll::Ready(Some((caller, reply))) = self.replies.poll_recv(context) {
-            self.finish(now, caller, reply);
+            if let Some(Some(exchange)) = self.under_way.remove(&caller) {
+                self.finish(now, exchange, reply);
+            }
         }
         self.second_copies.expire(now);
         while let Some(&(due, caller)) = self.quiet_reads.front() {
@@ -313,13 +344,8 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             .is_some()
     }
 
-    /// Returns its caller and whether it is a payment, or `None` if no reply will be sent.
-    fn begin(
-        &mut self,
-        now: Duration,
-        sealed: &Sealed<A>,
-        opened: Opened,
-    ) -> Option<(CallerId, bool)> {
+    /// Returns `None` if no reply will be sent.
+    fn begin(&mut self, now: Duration, sealed: &Sealed<A>, opened: Opened) -> Option<Begun> {
         let (
             from,
             Opened {
@@ -338,7 +364,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         let is_payment = |it: &Request| matches!(it.call, Call::Prove { .. } | Call::Submit { .. });
         let is_payment = request.as_ref().is_ok_and(is_payment);
         let sealed_at = Duration::from_millis(id);
-        let exchange = match self.replays.admit(now, sealed_at, key.fingerprint()) {
+        let mut exchange = match self.replays.admit(now, sealed_at, key.fingerprint()) {
             Freshness::New => Some(Exchange {
                 from,
                 call: sealed.call,
@@ -355,34 +381,41 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             Freshness::Unknown | Freshness::Seen => return None,
         };
         let address = BuildHasherDefault::<DefaultHasher>::new().hash_one((self.salt, from));
+        let connection = ConnectionId(address | ConnectionId::DATAGRAM);
+        let admit = |it| {
+            self.handler
+                .refusal_for(connection, &it)
+                .map_or(Ok(it), Err)
+        };
+        let mut request = match request.and_then(admit) {
+            Ok(request) => request,
+            Err(refusal) => {
+                self.handler.refused(&refusal);
+                exchange.as_mut()?.is_payment = false;
+                self.finish(now, exchange?, refusal.into());
+                return Some(Begun::Refused);
+            }
+        };
         let route = Arc::new(ByDatagram {
-            connection: ConnectionId(address | ConnectionId::DATAGRAM),
+            connection,
             waits_until_ms: (now + CALLER_WAITS).as_millis() as u64,
             clock: self.clock.clone(),
             replies: self.reply_sender.clone(),
         });
         let responder = Responder::new(route, Slot::new(0, 0));
-        let answer = exchange.as_ref().map(|_| (responder.caller(), is_payment));
+        let begun = exchange.as_ref().map(|_| match is_payment {
+            true => Begun::Payment,
+            false => Begun::Read(responder.caller()),
+        });
         self.under_way.insert(responder.caller(), exchange);
-        match request {
-            Ok(mut request) => {
-                if let Call::Notes { limit, .. } = &mut request.call {
-                    *limit = MOST_NOTES.min(*limit);
-                }
-                self.calls.push(Incoming { request, responder });
-            }
-            Err(refusal) => {
-                self.handler.refused(&refusal);
-                responder.refuse(refusal);
-            }
+        if let Call::Notes { limit, .. } = &mut request.call {
+            *limit = MOST_NOTES.min(*limit);
         }
-        answer
+        self.calls.push(Incoming { request, responder });
+        begun
     }
 
-    fn finish(&mut self, now: Duration, caller: CallerId, reply: ReplyBody) {
-        let Some(Some(exchange)) = self.under_way.remove(&caller) else {
-            return;
-        };
+    fn finish(&mut self, now: Duration, exchange: Exchange<A>, reply: ReplyBody) {
         let (from, call) = (exchange.from, exchange.call);
         self.known.remove(&(from, call));
         if exchange.is_payment {

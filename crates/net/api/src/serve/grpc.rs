@@ -101,7 +101,7 @@ impl<H: Handler> Service<H> {
         let &(_, field) = known.inspect_err(|it| self.0.refused(it))?;
         // Its headers count against no limit.
         drop(head);
-        let begun = begin_unary(&connection, field, chunks).await;
+        let begun = begin_unary(&*self.0, &connection, field, chunks).await;
         let (call, reply) = begun.inspect_err(|refusal| self.0.refused(refusal))?;
         // Tells the handler if the call is dropped before its reply.
         let waiting = scopeguard::guard(call.responder.caller(), |it| self.0.gone(vec![it]));
@@ -119,6 +119,7 @@ impl<H: Handler> Service<H> {
 }
 
 async fn begin_unary(
+    handler: &impl Handler,
     connection: &Arc<Connection>,
     field: u32,
     mut chunks: impl Stream<Item = Result<Bytes, Refusal>> + Unpin,
@@ -139,6 +140,9 @@ async fn begin_unary(
     let mut call = Vec::new();
     encoding::bytes::encode(field, &message, &mut call);
     let request = frames::decode_call(call.into())?.1?;
+    if let Some(refusal) = handler.refusal_for(connection.id, &request) {
+        return Err(refusal);
+    }
     let (responder, reply) = unary_responder(connection.clone(), message.len())?;
     Ok((Incoming { request, responder }, reply))
 }

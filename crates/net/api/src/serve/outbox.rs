@@ -36,6 +36,7 @@ struct State {
     full: VecDeque<Bytes>,
     filling: Writer,
     pings: usize,
+    pings_put_off: usize,
     /// Goes out with the first reply.
     datagram_key: Option<SealingKey>,
     no_more_calls: bool,
@@ -86,6 +87,19 @@ impl Outbox {
 
     pub fn answer_ping(&self) {
         self.change(|state| state.pings += 1);
+    }
+
+    /// A ping that comes meanwhile gets its answer with this one, so a session has one timer at most.
+    pub fn answer_ping_after(self: &Arc<Self>, delay: std::time::Duration) {
+        let mut state = self.state.lock();
+        state.pings_put_off += 1;
+        if state.pings_put_off == 1 {
+            let outbox = self.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                outbox.change(|state| state.pings += mem::take(&mut state.pings_put_off));
+            });
+        }
     }
 
     pub fn cancel(&self, id: u64, gone: &mut Vec<CallerId>) {

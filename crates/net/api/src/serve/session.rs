@@ -12,15 +12,15 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use tally_protocol::SealingKey;
-use tally_timing::SLOWEST_ANSWER;
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use super::{
-    CallerId, Connection, Handler, Incoming, VERSION, connection::Arriving, directory,
-    outbox::Outbox,
+    CallerId, Chore, Connection, Handler, Incoming, Socket, VERSION, connection::Arriving,
+    directory, outbox::Outbox,
 };
 use crate::{
     Cause, Refusal,
@@ -42,12 +42,14 @@ pub(super) struct Session<H: Handler> {
     taken: u32,
     run: Run,
     has_sent_directory: bool,
+    calls_since_ping: u32,
 }
 
 /// Since a session last had to wait, for its client or for its turn.
 #[derive(Default)]
 struct Run {
     calls: u32,
+    began: Option<Instant>,
 }
 
 impl Run {
@@ -58,7 +60,7 @@ impl Run {
             return output;
         }
         let output = next.await;
-        self.calls = 0;
+        *self = Self::default();
         output
     }
 }
@@ -73,6 +75,7 @@ impl<H: Handler> Session<H> {
             taken: 0,
             run: Run::default(),
             has_sent_directory: false,
+            calls_since_ping: 0,
         }
     }
 
@@ -113,7 +116,7 @@ impl<H: Handler> Session<H> {
 
     async fn read_message(&mut self, message: Bytes) -> Result<(), Refusal> {
         if message.is_empty() {
-            self.outbox.answer_ping();
+            self.answer_ping();
             self.count_one().await;
         }
         let mut items = Items::of(message);
@@ -134,7 +137,18 @@ impl<H: Handler> Session<H> {
         Ok(())
     }
 
+    /// Only an idle session's answer is put off. One that makes calls would take that for a dead gateway.
+    fn answer_ping(&mut self) {
+        let is_idle = mem::take(&mut self.calls_since_ping) == 0;
+        let delay = is_idle.then(|| self.handler.delay_for(Chore::Ping));
+        match delay.filter(|it| !it.is_zero()) {
+            Some(delay) => self.outbox.answer_ping_after(delay),
+            None => self.outbox.answer_ping(),
+        }
+    }
+
     fn take_call(&mut self, call: Bytes) -> Result<(), Refusal> {
+        self.calls_since_ping = self.calls_since_ping.saturating_add(1);
         let bytes = call.len();
         let (id, request) = decode_call(call)?;
         let begin = |request| match self
@@ -165,6 +179,11 @@ impl<H: Handler> Session<H> {
 
     async fn hand_over(&mut self) {
         self.pass_on();
+        // A session that keeps up says nothing, since it would hide one that does not.
+        let lasted = self.run.began.get_or_insert_with(Instant::now).elapsed();
+        if lasted > HICCUP / 2 {
+            self.handler.waited(Socket::Session, lasted);
+        }
         let taken = mem::take(&mut self.taken);
         let turn = self.outbox.connection.wait_for_turn(taken);
         self.run.after(turn).await;
