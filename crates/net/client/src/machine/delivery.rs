@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tally_api::{CallBody, Cause, Refusal, ReplyBody, pb::outcome_response::Outcome};
+use tally_api::{
+    CallBody, Cause, Refusal, ReplyBody, datagram::Class, pb::outcome_response::Outcome,
+};
 use tally_timing::{RETRY_PAUSE, STALL};
 
 use super::{
@@ -159,10 +161,15 @@ impl Delivery {
     ) -> Option<ReplyBody> {
         let copy = self.copies.iter().position(|it| it.server == server);
         let (now, copy) = (servers.now(), copy.map(|at| self.copies.remove(at)));
-        if self.wait == Wait::SmallPayment
-            && matches!(&reply, ReplyBody::Refusal(it) if it.cause() == Cause::Overloaded)
+        if let ReplyBody::Refusal(it) = &reply
+            && matches!(it.cause(), Cause::Overloaded | Cause::PoolFull)
+            && !it.is_queued
+            && self.wait == Wait::SmallPayment
         {
             servers.ranking.handle_shed_payment(now, server);
+            if servers.common.patience.hushes && Class::of(&self.body) == Class::Payment {
+                (servers.common.hush).handle_full_gateway(now, it.retry_after());
+            }
         }
         match reply {
             ReplyBody::Refusal(refusal) if refusal.cause().is_local_to_server() => {

@@ -62,6 +62,8 @@ pub(super) struct Memory {
     requests_missed_since: Option<Duration>,
     /// The size and number of each request that is out, and of which no gateway has said anything.
     pub unheard_requests: BTreeSet<(usize, u64)>,
+    /// What it has been told to wait, in all, since it last opened a reply.
+    pub unsealed_pauses: Duration,
     /// When a gateway last told it, and what.
     pub shared_delay: Option<(Duration, Duration)>,
     round_trip: RoundTrip,
@@ -79,6 +81,7 @@ impl Memory {
             datagram_heard_at: None,
             requests_missed_since: None,
             unheard_requests: BTreeSet::new(),
+            unsealed_pauses: Duration::ZERO,
             shared_delay: None,
             least_round_trip: None,
             round_trip: RoundTrip::guess(round_trip.min(2 * SLOWEST_ROUND_TRIP)),
@@ -141,7 +144,7 @@ impl Memory {
         }
     }
 
-    /// TCP gets through. If requests do not, the phone must be free to dial on, since a frozen
+    /// TCP gets through. If requests do not, a phone of 0.6.0 feels free to dial on, though a full
     /// gateway's system takes connections too.
     pub fn connected(&mut self) {
         self.known.udp_is_sure &= !self.misses_requests();
@@ -155,6 +158,7 @@ impl Memory {
 
     pub fn got_reply(&mut self, bytes: usize) {
         (self.known.udp_is_sure, self.known.udp_blocked) = (true, false);
+        self.unsealed_pauses = Duration::ZERO;
         self.known.loses_replies &= bytes <= SMALL_DATAGRAM_BYTES;
     }
 

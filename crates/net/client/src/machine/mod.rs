@@ -8,6 +8,7 @@
 mod black_hole;
 mod budget;
 mod delivery;
+mod hush;
 mod io;
 mod link;
 mod memory;
@@ -171,6 +172,7 @@ impl Machine {
     pub fn woke(&mut self, now: Duration) {
         self.at(now, |Self { servers, .. }| {
             (servers.memories.iter_mut()).for_each(|it| it.datagram_heard_at = None);
+            servers.common.hush.end();
             servers.change_all(|_, link| link.state.woke(link.now));
         });
     }
@@ -469,6 +471,7 @@ fn common(now: Duration, patience: Patience, is_alone: bool, reserve: u8, rng: S
         patience,
         is_alone,
         budget: Budget::new(now, reserve),
+        hush: Default::default(),
         rng,
         outputs: Default::default(),
         notices: Default::default(),

@@ -27,6 +27,8 @@ pub struct Patience {
     pub idle_ping: Duration,
     /// A phone spends no packet on guarding against the loss of another, until one is missed.
     pub is_frugal: bool,
+    /// A phone takes silence for overload, names its calls' class, and obeys long pauses.
+    pub hushes: bool,
     /// A payment is probed once its gateway's usual time has passed, or else after this long, but never
     /// before `quiet`.
     pub longest_payment: Duration,
@@ -45,12 +47,14 @@ impl Patience {
         // Well inside the four minutes for which a common load balancer remembers a connection.
         idle_ping: IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(3),
         is_frugal: true,
+        hushes: true,
         check_period_in_a_silence: HICCUP.saturating_mul(2),
         longest_payment: OVERDUE,
     };
     /// For simulations of a network whose phones have not been updated.
     pub const PHONE_OF_0_6: Self = Self {
         is_frugal: false,
+        hushes: false,
         longest_payment: Duration::ZERO,
         check_period_in_a_silence: Self::PHONE.check_period,
         ..Self::PHONE
@@ -61,6 +65,7 @@ impl Patience {
         quiet_in_a_long_wait: Duration::from_millis(150),
         check_period_in_a_silence: Self::PHONE.check_period,
         idle_ping: STALL.checked_div(2).unwrap(),
+        hushes: false,
         ..Self::PHONE
     };
     pub const SERVER: Self = Self {
@@ -74,6 +79,7 @@ impl Patience {
         dead_after: STALL,
         // Probes on other links watch the same servers.
         idle_ping: RESTART,
+        hushes: false,
         ..Self::PHONE
     };
 }

@@ -142,7 +142,7 @@ impl Servers {
     }
 
     pub fn spend(&mut self, extra: Extra) -> bool {
-        self.common.budget.spend(self.common.now, extra)
+        self.common.spend(extra)
     }
 
     /// When `server` last refused a call, if that was lately.

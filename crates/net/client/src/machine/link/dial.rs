@@ -186,7 +186,9 @@ impl Dial {
 
     fn go_on(&mut self, link: &mut Scope, connected: Option<Socket>) {
         if let Some(socket) = connected {
-            link.memory.connected();
+            if !link.common.patience.hushes {
+                link.memory.connected();
+            }
             return self.shake_hands(link, socket);
         }
         link.state.is_crowded = false;

@@ -6,7 +6,10 @@ use std::{ops::ControlFlow, time::Duration};
 use rand::RngExt;
 use tally_api::{
     CallBody, Cause, Refusal, ReplyBody,
-    datagram::{self, ACKNOWLEDGEMENT_DELAY, FRUGAL, Kind, MAX_WAIT, OBEYS_WAIT, Packet},
+    datagram::{
+        self, ACKNOWLEDGEMENT_DELAY, Class, FRUGAL, Kind, LONGEST_PAUSE, MAX_WAIT, OBEYS_WAIT,
+        PATIENT, Packet,
+    },
 };
 use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 
@@ -27,8 +30,12 @@ const LOST_REPLIES_OF_A_NARROW_PATH: u32 = 5;
 const MAX_LOST_REPLIES: u32 = 12;
 /// A call is in a long wait at once if all gateways share this much delay. A session would not be quicker.
 const LONG_DELAY: Duration = HICCUP.saturating_mul(5);
-/// `Wait` is not authenticated either, and one more than this counts as a refusal for overload.
+/// A phone of 0.6.0 sits out so many of a call's `Wait`s, and takes one more for a refusal.
 const MAX_WAITS: u32 = 3;
+/// `Wait` is not authenticated either, so a phone that has had no sealed reply for this long tries a session.
+const MOST_UNSEALED_PAUSES: Duration = LONGEST_PAUSE.saturating_mul(2);
+
+const TOO_BUSY: &str = "the gateway is too busy to open the call";
 
 /// A receipt may come this much later than its gateway expects, for the way back.
 const RECEIPT_SLACK: Duration = HICCUP.checked_div(4).unwrap();
@@ -239,9 +246,12 @@ impl Exchange {
             return GO_ON;
         }
         link.memory.got_reply(bytes);
+        // A long pause shows that the whole gateway is full, and not only the datagrams' share.
+        let is_short = |it: &Refusal| it.retry_after() <= MAX_WAIT || !link.common.patience.hushes;
         match &reply {
             ReplyBody::Refusal(it)
-                if matches!(it.cause(), Cause::Overloaded | Cause::RateLimited) =>
+                if it.cause() == Cause::RateLimited
+                    || (it.cause() == Cause::Overloaded && is_short(it)) =>
             {
                 unless_retried(link, reply)
             }
@@ -289,12 +299,32 @@ impl Exchange {
         }
     }
 
-    /// Lets half to all of `pause` pass.
+    /// The caller sits out the pause, so the phone sends nothing meanwhile.
+    fn turn_away(&self, link: &mut Scope, pause: Duration) -> Step {
+        let paused = &mut link.memory.unsealed_pauses;
+        if *paused >= MOST_UNSEALED_PAUSES {
+            *paused = Duration::ZERO;
+            return USE_SESSION;
+        }
+        *paused += pause.max(MAX_WAIT);
+        let mut refusal = Refusal::new(Cause::Overloaded, TOO_BUSY).with_retry_after(pause);
+        // As a gateway would refuse it, so that a wallet lets a void or a claim make way.
+        if let CallBody::Prove(_) = self.call.body {
+            refusal.set_cause(Cause::PoolFull);
+            refusal.expected_wait_ms = refusal.retry_after_ms;
+        }
+        ControlFlow::Break(Some(refusal.into()))
+    }
+
+    /// A phone of 0.6.0 lets half to all of `pause` pass.
     fn pause(&mut self, link: &mut Scope, pause: Duration) -> Step {
+        if link.common.patience.hushes {
+            return self.turn_away(link, pause);
+        }
+        let pause = pause.min(MAX_WAIT);
         self.call.spare_the_session(link);
         if self.waits == MAX_WAITS {
-            let why = "the gateway is too busy to open the call";
-            let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(MAX_WAIT);
+            let refusal = Refusal::new(Cause::Overloaded, TOO_BUSY).with_retry_after(MAX_WAIT);
             return unless_retried(link, refusal.into());
         }
         self.waits += 1;
@@ -329,6 +359,16 @@ impl Call {
     /// How long its gateway may hold the first answer back.
     pub fn answer_delay(&self) -> Duration {
         ACKNOWLEDGEMENT_DELAY * u32::from(self.is_a_quiet_read())
+    }
+
+    fn flags(&self, link: &Scope) -> u16 {
+        let flags = OBEYS_WAIT | (FRUGAL * u16::from(self.is_frugal));
+        let class = match Class::of(&self.body) {
+            _ if !link.common.patience.hushes => return flags,
+            Class::Payment if link.common.hush.has_waited(link.now) => Class::Background,
+            class => class,
+        };
+        flags | PATIENT | class.bits()
     }
 
     /// Its reply stands for its acknowledgement, unless that would be late.
@@ -372,7 +412,7 @@ impl Request {
 
     fn send(&mut self, link: &mut Scope, call: &Call) {
         let (socket, number) = (call.socket, self.number);
-        let copy = self.sent_at.len() as u16 | OBEYS_WAIT | (FRUGAL * u16::from(call.is_frugal));
+        let copy = self.sent_at.len() as u16 | call.flags(link);
         if self.acknowledged > 0 {
             link.state.liveness.ask(link.now);
             link.output(Output::Probe {

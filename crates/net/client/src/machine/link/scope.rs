@@ -10,6 +10,7 @@ use super::{Caller, State, liveness::HEDGE};
 use crate::machine::{
     CallId, Output, Patience, Socket,
     budget::{Budget, Extra},
+    hush::Hush,
     io::Place,
     memory::Memory,
 };
@@ -21,11 +22,23 @@ pub(in crate::machine) struct Common {
     /// The client has no other address to turn to.
     pub is_alone: bool,
     pub budget: Budget,
+    pub hush: Hush,
     pub rng: StdRng,
     pub outputs: VecDeque<Output>,
     /// Each with its server.
     pub notices: VecDeque<(usize, Notice)>,
     pub sockets: u64,
+}
+
+impl Common {
+    /// Returns whether it may be sent.
+    pub fn spend(&mut self, extra: Extra) -> bool {
+        let may = self.hush.allows(self.now, extra) && self.budget.spend(self.now, extra);
+        if may && self.patience.hushes {
+            self.hush.handle_sent(self.now, extra, &mut self.rng);
+        }
+        may
+    }
 }
 
 /// What a link tells the rest of its client. A number is a delivery's.
@@ -89,7 +102,7 @@ impl Scope<'_> {
 
     /// Whether the client's budget allows it. What a link does with no delivery in flight is free.
     pub(super) fn spend(&mut self, extra: Extra) -> bool {
-        !self.state.has_a_delivery() || self.common.budget.spend(self.now, extra)
+        !self.state.has_a_delivery() || self.common.spend(extra)
     }
 
     /// When the last of so many `unanswered` packets is taken for lost. Each further one gets longer,
@@ -108,6 +121,7 @@ impl Scope<'_> {
     pub(super) fn note_answer(&mut self, answer: &Packet) {
         let (now, condition, memory) = (self.now, answer.condition(), &mut *self.memory);
 
+        self.common.hush.end();
         memory.known.udp_blocked = false;
         (memory.datagram_heard_at, memory.silent_since) = (Some(now), None);
         memory.shared_delay = condition
@@ -127,6 +141,7 @@ impl Scope<'_> {
     /// while it is frozen.
     pub(super) fn hear(&mut self, replies: impl IntoIterator<Item = (u64, ReplyBody)>) {
         self.memory.silent_since = None;
+        self.common.hush.end();
         self.state.hear(self.now);
         for (id, reply) in replies {
             match self.state.land(id, &reply) {
