@@ -9,7 +9,7 @@ use tally_api::{
     Cause, Refusal, Request,
     datagram::Condition,
     pb,
-    serve::{Chore, ConnectionId, Handler, Incoming, Responder, Socket},
+    serve::{Chore, Class, ConnectionId, Handler, Incoming, Responder, Socket},
 };
 use tally_gateway_machine::{Caller, Client, Decoded, Figures, Gate};
 use tally_protocol::Keyring;
@@ -77,8 +77,12 @@ impl Handler for Door {
     /// So a session's flood meets the gate, and does not wait in its socket.
     const CALLS_PER_TURN: u32 = 1024;
 
-    fn refusal_for(&self, connection: ConnectionId, request: &Request) -> Option<Refusal> {
-        (self.gate).refusal_for(Instant::now(), connection.into(), &request.call)
+    fn refusal_for(&self, from: ConnectionId, request: &Request, class: Class) -> Option<Refusal> {
+        (self.gate).refusal_for_class(Instant::now(), from.into(), &request.call, class)
+    }
+
+    fn pause_for(&self, class: Class, is_full: bool) -> Option<Duration> {
+        self.gate.pause_for(Instant::now(), class, is_full)
     }
 
     fn delay_for(&self, chore: Chore) -> Duration {

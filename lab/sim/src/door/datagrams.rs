@@ -5,7 +5,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tally_api::serve::{self, Condition, ConnectionId, DatagramServer, Handler, Incoming};
+use tally_api::serve::{self, Class, Condition, ConnectionId, DatagramServer, Handler, Incoming};
 use tally_api::{Refusal, Request};
 use tally_client::machine::Socket;
 use tally_gateway_machine::{Client, Gate, limits::TICK};
@@ -52,10 +52,14 @@ impl Porch {
 }
 
 impl Handler for Porch {
-    fn refusal_for(&self, connection: ConnectionId, request: &Request) -> Option<Refusal> {
+    fn refusal_for(&self, from: ConnectionId, request: &Request, class: Class) -> Option<Refusal> {
         let mut state = self.lock();
         state.opened += 1;
-        (self.gate).refusal_for(state.now, connection.into(), &request.call)
+        (self.gate).refusal_for_class(state.now, from.into(), &request.call, class)
+    }
+
+    fn pause_for(&self, class: Class, is_full: bool) -> Option<Duration> {
+        self.gate.pause_for(self.lock().now, class, is_full)
     }
 
     fn waited(&self, socket: serve::Socket, wait: Duration) {
@@ -113,7 +117,9 @@ impl World {
     pub fn datagram_arrived(&mut self, index: usize, from: Sender, packet: &[u8]) -> Result<()> {
         let (now, scale) = (self.unix_time(), self.net.scale);
         let has_more = self.net.has_unread_datagrams(Node::Gateway(index));
+        let instant = self.epoch + self.net.now;
         let it = self.datagrams(index);
+        it.porch.lock().now = instant;
         it.server.handle_packet(now, from, packet);
         it.read_in_turn += scale;
         match has_more && it.read_in_turn < PACKETS_IN_A_TURN {

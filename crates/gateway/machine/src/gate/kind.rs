@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::fast::FixedState;
-use tally_api::{Call, Cause};
+use tally_api::{Call, Cause, serve::Class};
 use tally_protocol::{AccountId, BULK_CLAIM_NOTES, Intent, Tag};
 
 use super::memory::Memory;
@@ -61,6 +61,7 @@ impl Kind {
 /// What the gate needs to know of a call.
 pub(super) struct Weighed<'a> {
     call: &'a Call,
+    class: Class,
     /// Empty if it has none.
     intent: &'a [u8],
     /// For this gateway's cores, and for the stages behind it.
@@ -96,7 +97,7 @@ pub(super) fn is_payers_read(memory: &Memory, call: &Call) -> bool {
 }
 
 impl<'a> Weighed<'a> {
-    pub fn new(client: Client, call: &'a Call) -> Self {
+    pub fn new(client: Client, call: &'a Call, class: Class) -> Self {
         let (intent, more_bytes) = match call {
             Call::Prove {
                 intent,
@@ -119,6 +120,7 @@ impl<'a> Weighed<'a> {
         let by_datagram = f64::from(matches!(client, Client::Datagram(_))) * DATAGRAM_WORK;
         Self {
             call,
+            class,
             intent,
             work: own + by_size as f64 + by_datagram,
             jobs: more_bytes.map_or(0, |_| weight_of_jobs(1, intent.len())) as f64,
@@ -145,7 +147,10 @@ impl<'a> Weighed<'a> {
             Kind::Receipts
         } else if self.jobs == 0.0 {
             Kind::Outcomes
-        } else if payee.is_some() && has(Fact::Refused(&account, nonce, payee)) {
+        } else if payee.is_some()
+            && !self.has_proof()
+            && (self.class == Class::Background || has(Fact::Refused(&account, nonce, payee)))
+        {
             Kind::Retries
         } else if payee.is_some()
             || nullifiers >= BULK_CLAIM_NOTES
@@ -167,7 +172,7 @@ impl<'a> Weighed<'a> {
         if is_let_in {
             memory.add(Fact::LetIn(&self.intent[..self.intent.len().min(BULK_BYTES)]).key());
             memory.add(Fact::HasJob(&account, nonce).key());
-        } else if !self.has_proof() {
+        } else {
             memory.add(Fact::Refused(&account, nonce, payee).key());
         }
     }

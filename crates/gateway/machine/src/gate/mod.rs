@@ -13,7 +13,11 @@ mod meter;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tally_api::{Call, Refusal, serve::Chore};
+use tally_api::{
+    Call, Refusal,
+    datagram::LONGEST_PAUSE,
+    serve::{Chore, Class},
+};
 use tally_timing::{READING_LIFE, RETRY_PAUSE, backoff};
 
 pub(crate) use self::kind::weight_of_jobs;
@@ -26,9 +30,8 @@ use self::{
 };
 use crate::{Client, offers::millis};
 
-/// A pause is drawn from the upper half of a time between these.
+/// A pause is drawn from the upper half of a time between this and `LONGEST_PAUSE`.
 const SHORTEST_PAUSE: Duration = RETRY_PAUSE.checked_div(4).unwrap();
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// A client takes its session for dead after a little more.
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
 /// However long the queues are, so much gets in each second: a fiftieth of a core, and so many jobs.
@@ -98,7 +101,18 @@ struct Crowd {
 impl Gate {
     /// `None` lets the call in.
     pub fn refusal_for(&self, now: Instant, client: Client, call: &Call) -> Option<Refusal> {
-        let call = Weighed::new(client, call);
+        self.refusal_for_class(now, client, call, Class::Unknown)
+    }
+
+    /// The same for a call that has said its class. The gate cannot remember what it turned away unopened.
+    pub fn refusal_for_class(
+        &self,
+        now: Instant,
+        client: Client,
+        call: &Call,
+        class: Class,
+    ) -> Option<Refusal> {
+        let call = Weighed::new(client, call, class);
         let pause = self.0.lock().judge(now, client, &call)?;
         let refusal = Refusal::new(call.cause(client), "the network is full");
         Some(Refusal {
@@ -107,11 +121,19 @@ impl Gate {
         })
     }
 
-    /// For a datagram that says its kind in the clear: a pause, if it would be refused once it is opened.
-    pub fn pause_for(&self, now: Instant, kind: Kind) -> Option<Duration> {
+    /// For a datagram that is still sealed: a pause, if its door `is_full` or its class has no room.
+    pub fn pause_for(&self, now: Instant, class: Class, is_full: bool) -> Option<Duration> {
         let it = &mut *self.0.lock();
-        let is_job = matches!(kind, Kind::Payments | Kind::Retries);
-        (!it.has_room(now, kind, None, is_job)).then(|| it.refuse(now, kind, DATAGRAM_WORK / 2.0))
+        let kinds: &[_] = match class {
+            Class::Payment => &[Kind::Payments],
+            Class::Background => &[Kind::Claims, Kind::Retries],
+            // Few of these are outcomes, so they are opened only while the cores have the time.
+            _ if it.cores.is_strained() => &[Kind::Reads],
+            _ => &[Kind::Reads, Kind::Outcomes],
+        };
+        let has_room = |meter: &mut Meter| kinds.iter().any(|it| meter.has_room(now, *it, None));
+        (is_full || !it.work.as_mut().is_none_or(has_room))
+            .then(|| it.refuse(now, kinds[0], DATAGRAM_WORK / 2.0))
     }
 
     /// How long to put off a handshake, or the answer to a ping. Nobody could be told of a refusal.

@@ -26,7 +26,7 @@ use crate::{
     Call, ReplyBody, Request,
     datagram::{
         self, ACKNOWLEDGEMENT_DELAY, AMPLIFICATION, FRUGAL, Kind, MAX_REQUEST_PACKETS, MAX_WAIT,
-        Opened, PACKET_BYTES, Packet, Parts, ReplyKey, SIGNAL_BYTES,
+        OBEYS_WAIT, Opened, PACKET_BYTES, PATIENT, Packet, Parts, ReplyKey, SIGNAL_BYTES,
     },
     frames::decode_call,
     pb,
@@ -206,15 +206,23 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             came: now,
         };
         if !datagram::looks_sealed(&request.bytes) {
-            self.signal(from, &packet, Kind::UseSession);
-        } else if !self.is_full(now) {
-            self.known.insert((from, request.call));
-            self.unopened.push_back(request);
-            self.unacknowledged += 1;
-        } else if !self.ask_to_wait(&request) {
-            // Silence would have its phone repeat it and open a session at once.
-            self.signal(from, &packet, Kind::Received);
+            return self.signal(from, &packet, Kind::UseSession);
         }
+        let is_full = self.is_full(now);
+        match self.pause_for(&request, is_full) {
+            Some(pause) => self.ask_to_wait(&request, pause),
+            None => {
+                self.known.insert((from, request.call));
+                self.unopened.push_back(request);
+                self.unacknowledged += 1;
+            }
+        }
+    }
+
+    fn pause_for(&self, request: &Sealed<A>, is_full: bool) -> Option<Duration> {
+        let class = (request.copy & PATIENT != 0).then(|| request.as_packet().class());
+        let pause = class.and_then(|it| self.handler.pause_for(it, is_full));
+        pause.or(is_full.then_some(MAX_WAIT))
     }
 
     /// For a door with a socket, before it ends a turn.
@@ -233,7 +241,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         self.clock.store(now.as_millis() as u64, Relaxed);
         while let Some(stale) = (self.unopened).pop_front_if(|it| now >= it.came + UNOPENED_WAIT) {
             self.known.remove(&(stale.from, stale.call));
-            self.ask_to_wait(&stale);
+            if stale.copy & OBEYS_WAIT != 0 {
+                self.ask_to_wait(&stale, self.pause_for(&stale, true).unwrap_or(MAX_WAIT));
+            }
         }
         let first_new = (self.unopened.len()).saturating_sub(mem::take(&mut self.unacknowledged));
         let count = self.unopened.len().min(OPENED_IN_A_TURN);
@@ -337,11 +347,12 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         (self.outgoing).push((to, Packet::signal(kind, packet.call, packet.copy, 1, part)));
     }
 
-    /// Returns false for a phone that would not understand.
-    fn ask_to_wait(&mut self, request: &Sealed<A>) -> bool {
-        let wait = request.as_packet().wait(self.handler.condition(), MAX_WAIT);
-        wait.map(|it| self.outgoing.push((request.from, it)))
-            .is_some()
+    fn ask_to_wait(&mut self, request: &Sealed<A>, pause: Duration) {
+        match request.as_packet().wait(self.handler.condition(), pause) {
+            Some(wait) => self.outgoing.push((request.from, wait)),
+            // Its phone knows no such answer, and silence would have it repeat the request and open a session.
+            None => self.signal(request.from, &request.as_packet(), Kind::Received),
+        }
     }
 
     /// Returns `None` if no reply will be sent.
@@ -384,7 +395,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         let connection = ConnectionId(address | ConnectionId::DATAGRAM);
         let admit = |it| {
             self.handler
-                .refusal_for(connection, &it)
+                .refusal_for(connection, &it, sealed.as_packet().class())
                 .map_or(Ok(it), Err)
         };
         let mut request = match request.and_then(admit) {

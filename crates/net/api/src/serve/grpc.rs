@@ -140,7 +140,7 @@ async fn begin_unary(
     let mut call = Vec::new();
     encoding::bytes::encode(field, &message, &mut call);
     let request = frames::decode_call(call.into())?.1?;
-    if let Some(refusal) = handler.refusal_for(connection.id, &request) {
+    if let Some(refusal) = handler.refusal_for(connection.id, &request, super::Class::Unknown) {
         return Err(refusal);
     }
     let (responder, reply) = unary_responder(connection.clone(), message.len())?;

@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use super::{
-    CallerId, Chore, Connection, Handler, Incoming, Socket, VERSION, connection::Arriving,
+    CallerId, Chore, Class, Connection, Handler, Incoming, Socket, VERSION, connection::Arriving,
     directory, outbox::Outbox,
 };
 use crate::{
@@ -151,10 +151,11 @@ impl<H: Handler> Session<H> {
         self.calls_since_ping = self.calls_since_ping.saturating_add(1);
         let bytes = call.len();
         let (id, request) = decode_call(call)?;
-        let begin = |request| match self
-            .handler
-            .refusal_for(self.outbox.connection.id, &request)
-        {
+        let begin = |request| match self.handler.refusal_for(
+            self.outbox.connection.id,
+            &request,
+            Class::Unknown,
+        ) {
             Some(refusal) => Err(refusal),
             None => Ok((request, self.outbox.begin(id, bytes)?)),
         };
