@@ -72,6 +72,7 @@ struct State {
     crowds: [Crowd; Kind::COUNT],
     totals: [Totals; Kind::COUNT],
     shed_a_job_at: Option<Instant>,
+    shed_a_payment_at: Option<Instant>,
     span: Span,
     scale: f64,
 }
@@ -182,6 +183,11 @@ impl Gate {
         (self.0.lock().shed_a_job_at).is_some_and(|at| now < at + READING_LIFE)
     }
 
+    pub(crate) fn sheds_payments(&self, now: Instant) -> bool {
+        (self.0.lock().shed_a_payment_at).is_some_and(|at| now < at + READING_LIFE)
+    }
+
+    pub(crate) fn trace(&self) -> String { let it = self.0.lock(); format!("{} work {:.0?} {:?}", it.cores.trace(), it.work.as_ref().map(|it| it.rate), it.totals.map(|it| (it.served, it.shed))) } // TRACE
     pub(crate) fn totals(&self) -> [Totals; Kind::COUNT] {
         self.0.lock().totals
     }
@@ -198,6 +204,7 @@ impl Default for Gate {
             crowds: Default::default(),
             totals: Default::default(),
             shed_a_job_at: None,
+            shed_a_payment_at: None,
             span: Span::default(),
             scale: 1.0,
         }))
@@ -249,6 +256,9 @@ impl State {
         ) {
             self.shed_a_job_at = Some(now);
         }
+        if kind == Kind::Payments {
+            self.shed_a_payment_at = Some(now);
+        }
         self.totals[kind as usize].shed += 1;
         // Multiples of the golden ratio fill a range evenly, so those refused together return apart.
         let draw = (self.totals[kind as usize].shed as u32).wrapping_mul(0x9e37_79b9);
@@ -276,7 +286,7 @@ impl State {
         let seconds = lasted.as_secs_f64();
         // The doors may let in more than the table takes.
         let taken = report.calls as f64 * (span.work / span.calls.max(1) as f64).max(1.0);
-        let least = (LEAST_WORK / self.scale).max(WORK_PER_REFUSAL * span.refusals / seconds);
+        let least = (LEAST_WORK / self.scale).max(tune("WPR", WORK_PER_REFUSAL) * span.refusals / seconds);
         let (carried, proved) = (
             (taken + span.chores) / seconds,
             span.proved_calls as f64 / span.calls.max(1) as f64,
@@ -313,5 +323,6 @@ fn steer(meter: &mut Option<Meter>, now: Instant, rate: Option<(f64, bool)>) {
     let it = meter.get_or_insert_with(|| Meter::new(now, rate));
     it.rate = rate;
     it.tick();
-    meter.take_if(|it| !is_strained && now >= it.bound_at + READING_LIFE);
+    meter.take_if(|it| !is_strained && now >= it.bound_at + READING_LIFE.mul_f64(tune("LINGER", 3.0)));
 }
+pub(crate) fn tune(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) } // TRACE

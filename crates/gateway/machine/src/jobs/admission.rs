@@ -32,7 +32,7 @@ const FEW: usize = 16;
 const DRAINS_IN: f64 = 1.5;
 const DEEPEST_CUT: f64 = 0.05;
 /// With next to no queue, the rate grows by this in a tick.
-const REOPENING: f64 = 1.1;
+const REOPENING: f64 = 0.002;
 /// The best rate is halved in 7 s.
 const FADING: f64 = 0.99;
 /// A rate is measured over at least this long.
@@ -82,6 +82,9 @@ pub(crate) struct Admission {
     /// The part of the queue that stayed when next to nothing was let in, and so is only a long way.
     distance: Duration,
     shut_since: Option<Instant>,
+    /// Ticks in a row with next to no queue.
+    idle_ticks: u32,
+    pub sheds_payments: bool,
     /// What to let in, and whether the queue is too long.
     pub rate: Option<(f64, bool)>,
 }
@@ -106,6 +109,8 @@ impl Admission {
             standing: VecDeque::new(),
             distance: Duration::ZERO,
             shut_since: None,
+            idle_ticks: 0,
+            sheds_payments: false,
             rate: None,
         }
     }
@@ -177,10 +182,18 @@ impl Admission {
         if (self.unstored > 0 && now >= self.stored_at + SILENCE) || silence >= 2 * STALL {
             self.queue = Duration::ZERO;
         }
-        let factor = 1.0 + (allowed.as_secs_f64() - self.queue.as_secs_f64()) / DRAINS_IN;
-        let mut rate = self.most_leaving * factor.max(DEEPEST_CUT);
-        if self.queue < allowed / 3 {
-            rate = rate.max(REOPENING * self.rate.map_or(0.0, |it| it.0.max(FEW as f64)));
+        // Only payments are worth a queue. What can wait must not keep one up, and so slow them.
+        let wanted = match self.sheds_payments {
+            true => allowed,
+            false => allowed.mul_f64(crate::gate::tune("WANT", 0.1)),
+        };
+        let factor = 1.0 + (wanted.as_secs_f64() - self.queue.as_secs_f64()) / crate::gate::tune("DRAIN", DRAINS_IN);
+        let mut rate = self.most_leaving * factor.max(crate::gate::tune("CUT", DEEPEST_CUT));
+        self.idle_ticks = (self.idle_ticks + 1) * u32::from(self.queue < QUEUE / 6);
+        if let Some((before, _)) = self.rate.filter(|_| self.idle_ticks > 0) {
+            let rise = (crate::gate::tune("JRISE", REOPENING) * f64::from(self.idle_ticks)).min(0.1);
+            let is_used = self.coming > before / 2.0;
+            rate = rate.max(before * (1.0 + rise * f64::from(is_used)));
         }
         self.rate = Some((rate, self.queue > allowed));
 
@@ -191,6 +204,7 @@ impl Admission {
         }
     }
 
+    pub fn trace(&self) -> String { format!("come {:.0} leave {:.0} best {:.0} q {:?} pool {:?} dist {:?} rate {:.0?}", self.coming, self.leaving, self.most_leaving, self.queue.as_millis(), self.pool_delay.as_millis(), self.distance.as_millis(), self.rate) } // TRACE
     fn last_completed(&self) -> (Instant, usize) {
         *self.completed.back().expect("the last is kept")
     }
