@@ -1,7 +1,12 @@
 //! The few assumptions about time from which every time-out derives, and the measured round trips
 //! that refine them. A wrong assumption costs time, never a right answer.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
+#[cfg(not(target_family = "wasm"))]
+use std::time::SystemTime;
+
+#[cfg(target_family = "wasm")]
+use web_time::SystemTime;
 
 /// What one proof takes in the pool, in CPU or on a timer.
 pub const PROOF: Duration = Duration::from_millis(200);

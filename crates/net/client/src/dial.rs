@@ -3,15 +3,10 @@
 use std::{io, sync::Arc};
 
 use anyhow::{Result, ensure};
-use rustls::{
-    ClientConfig,
-    client::Resumption,
-    crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::ServerName,
-};
+use http::uri::Authority;
+use rustls::{ClientConfig, client::Resumption, crypto::CryptoProvider, pki_types::ServerName};
 use tally_protocol::SealingKey;
 use tokio_rustls::TlsConnector;
-use tonic::codegen::http::uri::Authority;
 
 use crate::{
     Gateways, Learned, Trust,
@@ -19,6 +14,7 @@ use crate::{
     machine::Known,
     sockets::{PacketSize, PacketSizes, Sockets, Stream, System},
     traffic::TrafficCounter,
+    trust::{ciphers, provider},
     wire::{Socket, Wire},
 };
 
@@ -121,8 +117,8 @@ pub(crate) fn public_tls(trust: &Trust, protocol: &[u8]) -> Result<Arc<ClientCon
     // A hybrid key exchange would triple the handshake's bytes, to guard what is itself sealed
     // with X25519.
     let provider = CryptoProvider {
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
-        ..aws_lc_rs::default_provider()
+        kx_groups: vec![provider::kx_group::X25519],
+        ..ciphers()
     };
     let mut tls = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])?

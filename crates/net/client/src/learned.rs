@@ -14,7 +14,7 @@ use tally_protocol::{SealingKey, SignedCharter};
 use crate::{
     Gateways,
     machine::{Known, Machine},
-    names,
+    sockets,
 };
 
 /// Below this, a change of round trip is not worth a write. It is a third of a steady phone's margin.
@@ -83,7 +83,7 @@ pub(crate) struct Storage {
 impl Storage {
     pub fn new(learned: Learned, gateways: Gateways) -> Self {
         for (address, earlier) in &learned.hosts {
-            names::remember(address, earlier);
+            sockets::remember(address, earlier);
         }
         Self {
             learned,
@@ -227,7 +227,7 @@ impl Storage {
             self.set(|it| &mut it.charter, Some(charter));
         }
         let host = |address: &str| {
-            let mut found = names::known(address);
+            let mut found = sockets::known(address);
             // A name server that only rotates its answers must not cost a write.
             found.sort_unstable();
             (!found.is_empty()).then(|| (address.to_owned(), found))

@@ -2,6 +2,7 @@
 //! session, and a [`Client`] moves between several. Both are handles to a [`machine::Machine`], which
 //! makes every decision and does no I/O.
 
+#[cfg(not(target_family = "wasm"))]
 pub mod channel;
 mod client;
 mod dial;
@@ -10,6 +11,7 @@ mod gateways;
 mod learned;
 mod link;
 pub mod machine;
+#[cfg(not(target_family = "wasm"))]
 pub mod names;
 mod reads;
 mod relay;

@@ -10,7 +10,7 @@ use tally_protocol::{
     AccountId, AccountLeaf, Block, BlockError, CheckedHeader, DecodeError, Entry, HeaderChecker,
     HeaderError, JudgedEntry, Keyring, Nullifier, ProofError, SignedHeader,
 };
-use tokio::time::{Instant, sleep};
+use tally_runtime::{Instant, sleep, sleep_until};
 
 use crate::Client;
 
@@ -109,7 +109,7 @@ impl CheckedReader {
                 return Ok((tip, leaf));
             }
             let wait = answer.age().max(waited + tally_timing::HICCUP);
-            tokio::time::sleep_until(began + wait).await;
+            sleep_until(began + wait).await;
         }
     }
 

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tally_api::{Answer, Call};
+use tally_runtime::{Handle, timeout};
 use tally_timing::SLOWEST_ROUND_TRIP;
-use tokio::{runtime::Handle, time::timeout};
 
 use crate::{Client, Gateways, Sent, sent::Done, sockets::Sockets};
 

@@ -1,8 +1,13 @@
 //! Where a client gets its sockets. A benchmark or a test wraps [`System`] to delay or lose bytes.
 
+#[cfg(target_family = "wasm")]
+mod browser;
 mod packets;
+#[cfg(not(target_family = "wasm"))]
 mod race;
 mod segments;
+#[cfg(not(target_family = "wasm"))]
+mod system;
 
 use std::{
     any::Any,
@@ -10,14 +15,18 @@ use std::{
     task::{Context, Poll},
 };
 
+#[cfg(target_family = "wasm")]
+pub use self::browser::System;
+#[cfg(target_family = "wasm")]
+pub(crate) use self::browser::{known, remember, resolve};
 pub(crate) use self::packets::PacketSizes;
+#[cfg(not(target_family = "wasm"))]
+pub use self::system::{System, connect};
 pub use self::{packets::PacketSize, segments::Segments};
-use crate::names;
+#[cfg(not(target_family = "wasm"))]
+pub(crate) use crate::names::{known, remember, resolve};
 use futures::future::BoxFuture;
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpStream, UdpSocket},
-};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// An address is `host:port`.
 pub trait Sockets: Send + Sync + 'static {
@@ -36,7 +45,7 @@ pub trait Sockets: Send + Sync + 'static {
     /// Returns once the others need not wait for a name server.
     fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<()>> {
         let address = address.to_owned();
-        Box::pin(async move { names::resolve(&address).await.map(drop) })
+        Box::pin(async move { resolve(&address).await.map(drop) })
     }
 }
 
@@ -52,56 +61,4 @@ pub trait Datagrams: Send {
         context: &mut Context<'_>,
         packet: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>>;
-}
-
-/// A connection to whichever address of `host:port` answers first.
-pub async fn connect(address: &str, packets: PacketSize) -> io::Result<TcpStream> {
-    let addresses = race::interleave(names::resolve(address).await?);
-    let stream = race::connect(addresses, packets).await?;
-    stream.set_nodelay(true)?;
-    Ok(stream)
-}
-
-/// The operating system's sockets.
-pub struct System;
-
-impl Sockets for System {
-    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        self.connect_with(address, PacketSize::Largest)
-    }
-
-    fn connect_with(
-        &self,
-        address: &str,
-        packets: PacketSize,
-    ) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        let address = address.to_owned();
-        Box::pin(async move {
-            let stream = connect(&address, packets).await?;
-            // What an abandoned connection has not sent yet would only hold up its successor.
-            stream.set_zero_linger()?;
-            Ok(Box::new(stream) as Box<dyn Stream>)
-        })
-    }
-
-    fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
-        let address = address.to_owned();
-        Box::pin(
-            async move { race::datagrams(race::interleave(names::resolve(&address).await?)).await },
-        )
-    }
-}
-
-impl Datagrams for UdpSocket {
-    fn send(&mut self, packet: &[u8]) -> io::Result<()> {
-        self.try_send(packet).map(drop)
-    }
-
-    fn poll_recv(
-        &mut self,
-        context: &mut Context<'_>,
-        packet: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        UdpSocket::poll_recv(self, context, packet)
-    }
 }

@@ -13,6 +13,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+#[cfg(not(target_family = "wasm"))]
+pub(crate) use rustls::crypto::aws_lc_rs as provider;
+#[cfg(target_family = "wasm")]
+pub(crate) use rustls::crypto::ring as provider;
 use rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
     SignatureScheme,
@@ -20,7 +24,6 @@ use rustls::{
         WebPkiServerVerifier,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::aws_lc_rs,
     pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
     server::{
         WebPkiClientVerifier,
@@ -33,6 +36,14 @@ use tally_protocol::{Keyring, SignedCharter, decode};
 pub const NAME_SUFFIX: &str = ".tally.internal";
 const SERIAL_SUFFIX: &str = ".charter.tally.internal";
 const HELLO_PREFIX: &str = "tally-charter/";
+
+#[cfg_attr(
+    target_family = "wasm",
+    expect(deprecated, reason = "wallets use no hybrid exchange")
+)]
+pub(crate) fn ciphers() -> rustls::crypto::CryptoProvider {
+    provider::default_provider()
+}
 
 /// Clones share it.
 #[derive(Clone, derive_more::Debug)]
@@ -61,7 +72,7 @@ impl Verifiers {
             let added = roots.add(authority.into());
             added.context("the authority's certificate is not valid")?;
         }
-        let (roots, provider) = (Arc::new(roots), Arc::new(aws_lc_rs::default_provider()));
+        let (roots, provider) = (Arc::new(roots), Arc::new(ciphers()));
         Ok(Self {
             server: WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
                 .build()?,

@@ -4,7 +4,6 @@
 //! see its own bytes move, as buffers on the way hold megabytes, so the receiver tells it.
 
 use std::{
-    any::Any,
     io::{self, IoSlice},
     mem::{self, MaybeUninit},
     pin::Pin,
@@ -14,12 +13,11 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use tally_health::Silence;
+use tally_runtime::{Instant, Sleep, sleep};
 use tally_timing::HICCUP;
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
-    time::{Instant, Sleep, sleep},
-};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+#[cfg(not(target_family = "wasm"))]
+use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::{
@@ -62,10 +60,11 @@ impl Socket {
         }
     }
 
+    #[cfg(not(target_family = "wasm"))]
     fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        if (&*self.stream as &dyn Any).is::<TcpStream>() {
+        if (&*self.stream as &dyn std::any::Any).is::<TcpStream>() {
             let stream = mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
-            let stream = (stream as Box<dyn Any>)
+            let stream = (stream as Box<dyn std::any::Any>)
                 .downcast::<TcpStream>()
                 .expect("its type was checked");
             self.stream = Box::new(TcpStream::from_std(stream.into_std()?)?);
@@ -212,6 +211,7 @@ impl Wire {
     }
 
     /// Has the current runtime watch the socket from now on, if it is the system's.
+    #[cfg(not(target_family = "wasm"))]
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
         self.tls.get_mut().0.move_to_current_runtime()
     }
@@ -242,12 +242,16 @@ impl Wire {
     }
 
     /// `None` if it runs over something else.
+    #[cfg(not(target_family = "wasm"))]
     pub fn tcp(&self) -> Option<&TcpStream> {
-        (&*self.tls.get_ref().0.stream as &dyn Any).downcast_ref()
+        (&*self.tls.get_ref().0.stream as &dyn std::any::Any).downcast_ref()
     }
 
     pub(crate) fn segments(&self) -> Option<Segments> {
-        Segments::of(self.tcp()?)
+        cfg_select! {
+            target_family = "wasm" => None,
+            _ => Segments::of(self.tcp()?),
+        }
     }
 
     fn fill(&mut self, context: &mut Context<'_>) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tally_protocol::{CharterError, Genesis, Keyring, SealingKey, SignedCharter};
 
@@ -84,6 +84,18 @@ impl ClientFile {
             !file.gateways.is_empty(),
             "{} lists no gateway",
             path.display()
+        );
+        Ok(file)
+    }
+
+    /// The file's text, as an app carries it.
+    pub fn from_json(text: &str) -> Result<Self> {
+        let file: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|why| anyhow!("client.json is not valid: {why}"))?;
+        ensure!(
+            file.version == Self::VERSION,
+            "client.json has version {}, which this library does not read",
+            file.version
         );
         Ok(file)
     }

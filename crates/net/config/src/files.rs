@@ -1,9 +1,8 @@
 //! Small files that are replaced whole and durably, with errors that name them.
 
 use std::{
-    fs::{DirBuilder, File, Permissions},
+    fs::{DirBuilder, File},
     io::{Read, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -73,10 +72,10 @@ pub fn create_private_dir(path: &Path) -> Result<()> {
     let create = || {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|dir| !dir.exists()).count();
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&path)?;
+        let mut folders = DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(&mut folders, 0o700);
+        folders.recursive(true).create(&path)?;
         let mut parents = path.ancestors().skip(1).take(missing);
         parents.try_for_each(|parent| File::open(parent)?.sync_all())
     };
@@ -95,13 +94,14 @@ pub fn beside(path: &Path, suffix: &str) -> PathBuf {
     name.into()
 }
 
+#[cfg_attr(not(unix), expect(unused_variables))]
 fn replace(path: &Path, parts: &[&[u8]], mode: u32) -> Result<()> {
     let dir = folder_of(path);
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
         parts.iter().try_for_each(|part| file.write_all(part))?;
-        file.as_file()
-            .set_permissions(Permissions::from_mode(mode))?;
+        #[cfg(unix)]
+        (file.as_file()).set_permissions(std::os::unix::fs::PermissionsExt::from_mode(mode))?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         File::open(dir)?.sync_all()

@@ -1,4 +1,4 @@
-use tally_wallet::Error;
+use tally_wallet::{Class, Error};
 
 /// Each has the `code` that the command line and the HTTP API give, such as "over_limit", and a `reason`
 /// for people.
@@ -42,54 +42,17 @@ pub fn invalid(why: impl ToString) -> WalletError {
 impl From<Error> for WalletError {
     fn from(error: Error) -> Self {
         let (code, reason) = (error.code().to_owned(), error.to_string());
-        match error {
-            Error::Refused(_)
-            | Error::Request(_)
-            | Error::Document(_)
-            | Error::Hold(_)
-            | Error::Vetoed
-            | Error::IdReused(_)
-            | Error::PaidLate(_)
-            | Error::RequestWithdrawn(_)
-            | Error::RequestPaid(_)
-            | Error::NoSuchRequest(_)
-            | Error::RequestClosed(_)
-            | Error::PeriodClosed { .. }
-            | Error::CannotClaim(_)
-            | Error::NoSuchPayment(_)
-            | Error::Proof(_)
-            | Error::Setup(_)
-            | Error::Repeat(..)
-            | Error::Expired
-            | Error::NoSuchOrder(_)
-            | Error::TooLate(..)
-            | Error::NoRefund(_)
-            | Error::Stopped(_)
-            | Error::Short { .. }
-            | Error::Unfunded
-            | Error::ClaimedBefore => Self::Invalid { code, reason },
-            Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => {
-                Self::Failed { code, reason }
-            }
-            Error::Partly { .. } => Self::Partial { code, reason },
-            Error::Unknown(..) | Error::TryExpired(_) => Self::Unknown { code, reason },
-            Error::Uncertain(..) => Self::Uncertain { code, reason },
-            Error::Unreachable(_) | Error::NotRead => Self::Unreachable { code, reason },
-            Error::NotInChain(_)
-            | Error::UnknownCursor { .. }
-            | Error::UnknownPage
-            | Error::AmbiguousPosition
-            | Error::Rereading => Self::Lost { code, reason },
-            Error::LockedOut => Self::LockedOut { code, reason },
-            Error::NeedsPassphrase | Error::WrongPassphrase => Self::Passphrase { code, reason },
-            Error::Missing(_)
-            | Error::Exists(_)
-            | Error::InUse(_)
-            | Error::NotAWallet(_)
-            | Error::UnknownVersion(_)
-            | Error::Damaged
-            | Error::Storage(_)
-            | Error::Closed => Self::Storage { code, reason },
+        match error.class() {
+            Class::Invalid => Self::Invalid { code, reason },
+            Class::Failed => Self::Failed { code, reason },
+            Class::Unknown => Self::Unknown { code, reason },
+            Class::Partial => Self::Partial { code, reason },
+            Class::Unreachable => Self::Unreachable { code, reason },
+            Class::Lost => Self::Lost { code, reason },
+            Class::LockedOut => Self::LockedOut { code, reason },
+            Class::Passphrase => Self::Passphrase { code, reason },
+            Class::Storage => Self::Storage { code, reason },
+            Class::Uncertain => Self::Uncertain { code, reason },
         }
     }
 }

@@ -71,12 +71,5 @@ fn parse_request(uri: &str) -> Result<PaymentRequest, WalletError> {
 }
 
 fn client_file(json: &str) -> Result<ClientFile, WalletError> {
-    let file: ClientFile = serde_json::from_str(json.trim_start_matches('\u{feff}'))
-        .map_err(|why| invalid(format!("client.json is not valid: {why}")))?;
-    match file.version {
-        ClientFile::VERSION => Ok(file),
-        other => Err(invalid(format!(
-            "client.json has version {other}, which this library does not read"
-        ))),
-    }
+    ClientFile::from_json(json).map_err(invalid)
 }

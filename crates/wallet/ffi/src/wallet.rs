@@ -296,22 +296,8 @@ impl Wallet {
         again: bool,
     ) -> Result<Commit> {
         let request: PaymentRequest = uri.parse().map_err(invalid)?;
-        let action = Action::Pay(request.payment(amount).map_err(invalid)?);
-        let terms = Terms {
-            retry_failed: again,
-            expires: request.expires,
-            ..Terms::default()
-        };
-        let open = self.0.get()?;
-        let given = key.map(|it| Key::new(&it)).transpose().map_err(invalid)?;
-        let key = match (request.key(), given) {
-            (Some(own), Some(given)) if own != given => {
-                return Ok(wait(open.order_under_either(terms, own, given, action))?.into());
-            }
-            (Some(key), _) | (None, Some(key)) => key,
-            (None, None) => return Err(invalid("give a key: the request has no id")),
-        };
-        Ok(wait(open.order_on(terms, key, action))?.into())
+        let key = key.map(|it| Key::new(&it)).transpose().map_err(invalid)?;
+        Ok(wait(self.0.get()?.pay_request(&request, amount, key, again))?.into())
     }
 
     /// Gives back `amount` of the claimed payment `note`, or all that is left. Each `part` of a

@@ -3,12 +3,14 @@
 //! - [`Store`] is its durable file, and [`Book`] reads the history in that file.
 //! - [`OpenWallet`] runs the two against a network. Applications start there.
 
+mod class;
 mod error;
 pub mod payout;
 mod policy;
 mod shell;
 mod store;
 
+pub use class::Class;
 pub use error::Error;
 pub use policy::{
     PendingRecovery, PolicyStatus, RoleUsage, WrittenPolicy, WrittenProposal, WrittenRole,
@@ -20,6 +22,8 @@ pub use shell::{
     approve_recovery, as_one_call, as_one_call_after, check_not_stopped, confirm, look_up,
     request_recovery, shows_a_later_restore, supply_at, webhook_cursor,
 };
+#[cfg(target_family = "wasm")]
+pub use store::disk;
 pub use store::{
     Arrival, Balance, Book, Closing, Commit, Copied, Entry, Fate, HistoryPage, HoldEntry,
     HoldStatus, Incoming, Kind, LostCursor, LostPayments, Movement, MovementKind, OpenPeriod,

@@ -16,8 +16,8 @@ use std::{
 use parking_lot::Mutex;
 use tally_api::{Refusal, ReplyBody, datagram::unix_time};
 use tally_protocol::SealingKey;
-use tokio::{runtime::Handle, sync::Notify, task, time::Instant};
-use tokio_util::task::AbortOnDropHandle;
+use tally_runtime::{AbortOnDropHandle, Handle, Instant, TaskId};
+use tokio::sync::Notify;
 
 use crate::{
     Dialer, Patience, Sent,
@@ -66,7 +66,7 @@ struct State {
 struct Task {
     orders: VecDeque<Output>,
     waker: Option<Waker>,
-    id: task::Id,
+    id: TaskId,
     _handle: AbortOnDropHandle<()>,
 }
 

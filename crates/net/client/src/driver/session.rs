@@ -16,11 +16,9 @@ use tally_api::{
     frames::{BACKGROUND_NAME, FILLER, Frame, Item, Items, Reader, SPARE_NAME, decode_reply_and},
     pb,
 };
+use tally_runtime::Instant;
 use tally_timing::HICCUP;
-use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::Instant,
-};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::Driver;
 use crate::{

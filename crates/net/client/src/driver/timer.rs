@@ -9,8 +9,8 @@ use std::{
 };
 
 use tally_api::datagram::unix_time;
+use tally_runtime::{sleep, task_id};
 use tally_timing::READING_LIFE;
-use tokio::time::sleep;
 
 use super::Driver;
 
@@ -30,10 +30,7 @@ pub(super) async fn run(driver: Arc<Driver>) {
             let mut state = driver.state.lock();
             let due = state.machine.poll_timeout();
             // A caller that it has just answered may have made a call, and with it another timer.
-            let own = state
-                .timer
-                .as_mut()
-                .filter(|it| it.0.id == tokio::task::id());
+            let own = state.timer.as_mut().filter(|it| it.0.id == task_id());
             let (Some(due), Some((task, set_for))) = (due, own) else {
                 return Poll::Pending;
             };

@@ -1,5 +1,6 @@
 //! What the system has counted of a TCP connection's packets.
 
+#[cfg(not(target_family = "wasm"))]
 use tokio::net::TcpStream;
 
 /// Both count from the start of the connection, and wrap.
@@ -10,6 +11,7 @@ pub struct Segments {
     pub resent: u32,
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl Segments {
     #[cfg(target_os = "linux")]
     #[expect(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_INFO")]

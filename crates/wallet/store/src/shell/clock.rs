@@ -6,15 +6,8 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rustix::time::{ClockId, clock_gettime};
 
-use crate::Time;
-
-/// The uptime that counts sleep, which `Instant` does not.
-#[cfg(any(target_os = "linux", target_os = "android"))]
-const UPTIME: ClockId = ClockId::Boottime;
-#[cfg(not(any(target_os = "linux", target_os = "android")))]
-const UPTIME: ClockId = ClockId::Monotonic;
+use crate::{Time, store::disk::uptime};
 
 /// The two clocks drift apart by this much, in microseconds, before one counts as having been set.
 const SLACK: u64 = 1_000_000;
@@ -31,10 +24,9 @@ pub(crate) struct SystemClocks {
 
 impl SystemClocks {
     pub fn now() -> Self {
-        let uptime = Duration::try_from(clock_gettime(UPTIME));
         Self {
             wall: tally_timing::unix_time().as_micros() as u64,
-            uptime: uptime.unwrap_or_default().as_micros() as u64,
+            uptime: uptime().as_micros() as u64,
         }
     }
 

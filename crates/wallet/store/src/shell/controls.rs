@@ -5,8 +5,8 @@ use std::time::Duration;
 use tally_api::{AccountAnswer, AccountControl, Call};
 use tally_client::CheckedReader;
 use tally_protocol::AccountId;
+use tally_runtime::timeout;
 use tally_timing::SLOWEST_ANSWER;
-use tokio::time::timeout;
 
 use super::OpenWallet;
 use crate::{Error, Stop, Time};

@@ -1,9 +1,6 @@
 //! Threads for sealing and unsealing that also work in a forked child.
 
-use std::{
-    process,
-    sync::{Arc, Mutex, OnceLock, PoisonError},
-};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -14,7 +11,7 @@ impl Cores {
     pub fn of_this_process() -> Self {
         static FIRST: OnceLock<u32> = OnceLock::new();
         static IN_CHILD: Mutex<Option<(u32, Arc<ThreadPool>)>> = Mutex::new(None);
-        let id = process::id();
+        let id = crate::store::disk::process_id();
         if *FIRST.get_or_init(|| id) == id {
             return Self(None);
         }

@@ -6,7 +6,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
     pin::pin,
-    sync::mpsc::Sender,
     time::Duration,
 };
 
@@ -19,12 +18,12 @@ use futures::{
 use rand::seq::SliceRandom;
 use tally_api::{Call, NotesPage, PositionsPage};
 use tally_client::{Client, Link};
+use tally_runtime::{JoinHandle, timeout};
 use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER};
-use tokio::{task::JoinHandle, time::timeout};
 
 use super::{
     OpenWallet,
-    driver::{Driver, Input},
+    driver::{Driver, Input, Sender},
     live::unreachable,
     run_on,
 };

@@ -1,29 +1,23 @@
-//! The thread that owns a wallet and its file. It saves, then sends, then answers callers.
+//! What owns a wallet and its file. It saves, then sends, then answers callers.
 
+#[cfg_attr(target_family = "wasm", path = "driver/on_event_loop.rs")]
+#[cfg_attr(not(target_family = "wasm"), path = "driver/on_thread.rs")]
+mod host;
 mod release;
 
 use std::{
-    collections::VecDeque,
-    mem,
-    path::Path,
-    sync::{
-        Arc,
-        mpsc::{Receiver, RecvTimeoutError, Sender},
-    },
-    time::Duration,
+    collections::VecDeque, iter, mem, ops::ControlFlow, path::Path, sync::Arc, time::Duration,
 };
 
 use tally_api::{Refusal, Response};
 use tally_client::{Client, Link};
 use tally_proof::Prover;
 use tally_protocol::{ChainTime, HeaderChecker};
+use tally_runtime::{AbortHandle, Handle};
 use tally_timing::{HICCUP, RETRY_PAUSE};
-use tokio::{
-    runtime::Handle,
-    sync::{broadcast, oneshot},
-    task::AbortHandle,
-};
+use tokio::sync::{broadcast, oneshot};
 
+pub(super) use self::host::{Receiver, Sender, channel, start};
 use super::{
     Cores, Options, Signer, SystemClocks,
     answers::OwedVoids,
@@ -44,6 +38,7 @@ pub(super) enum Input {
     Run(Box<dyn FnOnce(&mut Driver) + Send>),
     Reply(CallId, Box<Result<Response, Refusal>>),
     /// A long write has ended.
+    #[cfg_attr(target_family = "wasm", expect(dead_code))]
     Written,
     /// The sender is dropped once the file is free.
     Close(Option<oneshot::Sender<()>>),
@@ -188,62 +183,61 @@ impl Driver {
         self.parts().0
     }
 
-    pub fn run(mut self) {
-        if self.waits_for_first_call {
-            match self.store.book().idle(|| self.inputs.recv()) {
-                Ok(Input::Run(job)) => job(&mut self),
-                other => self.queue.extend(other),
+    fn take_first_call(&mut self, first: Option<Input>) {
+        match first {
+            Some(Input::Run(job)) => job(self),
+            other => self.queue.extend(other),
+        }
+    }
+
+    /// Saves and sends what is due. It says how long to wait for an input, unless one is there.
+    fn work(&mut self, save_at: &mut Time) -> Option<Duration> {
+        let puts_off_saving = self.now() < *save_at && self.may_put_off_saving();
+        if !puts_off_saving {
+            self.turn_or_stop();
+            *save_at = self.now() + SAVE_PAGES_EVERY;
+        }
+        self.queue.is_empty().then(|| self.time_to_sleep(*save_at))
+    }
+
+    fn take_inputs(&mut self, save_at: &mut Time) -> ControlFlow<Option<oneshot::Sender<()>>> {
+        self.queue
+            .extend(iter::from_fn(|| self.inputs.try_recv().ok()));
+        if !self.queue.iter().all(|it| matches!(it, Input::Reply(..))) || self.queue.is_empty() {
+            *save_at = Time::ZERO;
+        }
+        // Jobs go first, as if the replies had come later, so that one write serves them all.
+        self.queue.make_contiguous().sort_by_key(|it| match it {
+            Input::Run(_) => 0,
+            Input::Reply(..) | Input::Written => 1,
+            Input::Close(_) => 2,
+        });
+        let mut has_replies = self.has_outputs();
+        while let Some(input) = self.queue.pop_front() {
+            match input {
+                // A reply may end an order, whose key only the file remembers from then on.
+                Input::Run(_) | Input::Close(_) if mem::take(&mut has_replies) => {
+                    self.queue.push_front(input);
+                    self.turn_or_stop();
+                }
+                Input::Close(_) if !self.until_written.is_empty() => {
+                    self.queue.push_front(input);
+                    self.turn_or_stop();
+                }
+                Input::Run(job) => job(self),
+                Input::Reply(call, reply) if self.waiters.stopped.is_none() => {
+                    let (now, mut exchange) = (self.now(), self.exchange());
+                    Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
+                    has_replies = true;
+                }
+                Input::Reply(..) | Input::Written => {}
+                Input::Close(closer) => return ControlFlow::Break(closer),
             }
         }
-        let mut save_at = Time::ZERO;
-        let closer = 'open: loop {
-            let puts_off_saving = self.now() < save_at && self.may_put_off_saving();
-            if !puts_off_saving {
-                self.turn_or_stop();
-                save_at = self.now() + SAVE_PAGES_EVERY;
-            }
-            if self.queue.is_empty() {
-                let wait = self.time_to_sleep(save_at);
-                match self.store.book().idle(|| self.inputs.recv_timeout(wait)) {
-                    Ok(first) => self.queue.push_back(first),
-                    Err(RecvTimeoutError::Timeout) => {}
-                    Err(RecvTimeoutError::Disconnected) => break None,
-                }
-            }
-            self.queue.extend(self.inputs.try_iter());
-            if !self.queue.iter().all(|it| matches!(it, Input::Reply(..))) || self.queue.is_empty()
-            {
-                save_at = Time::ZERO;
-            }
-            // Jobs go first, as if the replies had come later, so that one write serves them all.
-            self.queue.make_contiguous().sort_by_key(|it| match it {
-                Input::Run(_) => 0,
-                Input::Reply(..) | Input::Written => 1,
-                Input::Close(_) => 2,
-            });
-            let mut has_replies = self.has_outputs();
-            while let Some(input) = self.queue.pop_front() {
-                match input {
-                    // A reply may end an order, whose key only the file remembers from then on.
-                    Input::Run(_) | Input::Close(_) if mem::take(&mut has_replies) => {
-                        self.queue.push_front(input);
-                        self.turn_or_stop();
-                    }
-                    Input::Close(_) if !self.until_written.is_empty() => {
-                        self.queue.push_front(input);
-                        self.turn_or_stop();
-                    }
-                    Input::Run(job) => job(&mut self),
-                    Input::Reply(call, reply) if self.waiters.stopped.is_none() => {
-                        let (now, mut exchange) = (self.now(), self.exchange());
-                        Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
-                        has_replies = true;
-                    }
-                    Input::Reply(..) | Input::Written => {}
-                    Input::Close(closer) => break 'open closer,
-                }
-            }
-        };
+        ControlFlow::Continue(())
+    }
+
+    fn close(mut self, closer: Option<oneshot::Sender<()>>) {
         let is_unsaved = self.note_what_was_learned()
             || self.store.has_unsaved_memory()
             || self.store.has_new_listing;

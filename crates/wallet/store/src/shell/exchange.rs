@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use tally_api::{Answer, Call, NotesPage, Refusal, Request, Response};
-use tokio::{sync::oneshot, task::AbortHandle};
+use tally_runtime::AbortHandle;
+use tokio::sync::oneshot;
 
 use super::{
     controls::ControlReading,

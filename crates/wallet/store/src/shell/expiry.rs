@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use tally_runtime::{sleep, timeout};
 use tally_timing::{RETRY_PAUSE, unix_time};
-use tokio::time::{sleep, timeout};
 
 use super::{OpenWallet, Terms, driver::Driver};
 use crate::{Action, Error, Fate, Key};

@@ -3,8 +3,8 @@
 use std::{collections::HashMap, mem};
 
 use tally_protocol::Hash;
+use tally_runtime::sleep;
 use tally_timing::HICCUP;
-use tokio::time::sleep;
 
 use super::{OpenWallet, Placed, Prepared, Terms, call, driver::Driver};
 use crate::{

@@ -6,7 +6,7 @@ use tally_api::{Call, TransactionsPage};
 use tally_client::CheckedReader;
 use tally_config::ClientFile;
 use tally_protocol::Intent;
-use tokio::time::timeout;
+use tally_runtime::timeout;
 
 use super::{connect, live::unreachable};
 use crate::{Error, KeyBox, Kit};

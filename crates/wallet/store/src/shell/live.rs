@@ -7,8 +7,8 @@ use tally_api::{Call, TransactionsPage};
 use tally_client::CheckedReader;
 use tally_config::ClientFile;
 use tally_protocol::{AccountId, Nullifier};
+use tally_runtime::timeout;
 use tally_timing::SLOWEST_ANSWER;
-use tokio::time::timeout;
 
 use super::OpenWallet;
 use crate::{Book, Error, HeldNote, Key, PaymentProof, ProvedPayment, Status};

@@ -13,6 +13,7 @@ mod exchange;
 mod expiry;
 mod holds;
 mod key_boxes;
+mod links;
 mod listening;
 mod lists;
 mod live;
@@ -47,7 +48,6 @@ use std::{
     sync::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering},
-        mpsc,
     },
     time::Duration,
 };
@@ -58,7 +58,7 @@ use tally_kernel::Address;
 use tally_protocol::{CheckedHeader, Genesis, HeaderChecker};
 use tokio::sync::{broadcast, oneshot};
 
-use self::driver::{Driver, Input};
+use self::driver::{Driver, Input, Sender};
 pub(crate) use self::{
     admission::Prepared,
     clock::{Clock, SystemClocks},
@@ -92,7 +92,7 @@ const EVENT_BACKLOG: usize = 4096;
 /// Calls may overlap: payments that wait together share a transaction. Opening a wallet resumes
 /// the orders that it had not finished.
 pub struct OpenWallet {
-    inputs: mpsc::Sender<Input>,
+    inputs: Sender<Input>,
     events: broadcast::Sender<Event>,
     headers: Arc<HeaderChecker>,
     client: Mutex<Client>,
@@ -172,7 +172,7 @@ impl OpenWallet {
         let first_seen_ms = book.progress()?.seen_clock_ms;
         drop(book);
         let client = connect(&network, learned)?;
-        let (inputs, receiver) = mpsc::channel();
+        let (inputs, receiver) = driver::channel();
         let wallet = Self {
             inputs,
             events: broadcast::Sender::new(EVENT_BACKLOG),
@@ -183,15 +183,11 @@ impl OpenWallet {
         };
         let (path, handles) = (path.to_owned(), wallet.handles());
         let (answer, opened) = oneshot::channel();
-        let run = move || match Driver::open(&path, options, handles, receiver) {
-            Ok(driver) => {
-                _ = answer.send(Ok(()));
-                driver.run();
-            }
-            Err(error) => _ = answer.send(Err(error)),
-        };
-        let thread = std::thread::Builder::new().name("wallet".to_owned());
-        thread.spawn(run)?;
+        driver::start(move || {
+            let driver = Driver::open(&path, options, handles, receiver);
+            _ = answer.send(driver.as_ref().map(drop).map_err(Error::clone));
+            driver.ok()
+        })?;
         opened.await.map_err(|_| Error::Closed)??;
         Ok(wallet)
     }
@@ -200,7 +196,7 @@ impl OpenWallet {
         driver::Handles {
             headers: self.headers.clone(),
             client: self.client(),
-            runtime: tokio::runtime::Handle::current(),
+            runtime: tally_runtime::Handle::current(),
             inputs: self.inputs.clone(),
             events: self.events.clone(),
         }
@@ -394,7 +390,7 @@ impl OpenWallet {
 }
 
 async fn run_on<T: Send + 'static>(
-    inputs: &mpsc::Sender<Input>,
+    inputs: &Sender<Input>,
     job: impl FnOnce(&mut Driver) -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
     let (answer, result) = oneshot::channel();

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use tally_config::files::read_json;
 use tally_protocol::CLOCK_TOLERANCE_MS;
-use tokio::time::sleep;
+use tally_runtime::sleep;
 
 use super::OpenWallet;
 use crate::{Closing, Error, OpenPeriod};

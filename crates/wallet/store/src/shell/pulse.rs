@@ -6,11 +6,8 @@ use std::{collections::HashMap, mem, time::Duration};
 use tally_api::{Answer, Call};
 use tally_client::Link;
 use tally_protocol::Outcome;
+use tally_runtime::{AbortOnDropHandle, Instant, sleep};
 use tally_timing::{RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP};
-use tokio::{
-    task::JoinSet,
-    time::{Instant, sleep},
-};
 
 use super::{OpenWallet, driver::Driver};
 use crate::{CallId, Error, Time};
@@ -44,7 +41,7 @@ pub(super) struct Pulse {
     /// Since when the ledger has owed one. A reclaim that waits for its moment asks nothing.
     owed_since: Option<Time>,
     /// The question for the newest block, which ends when this is dropped, and when it was asked.
-    probe: Option<(JoinSet<()>, Time)>,
+    probe: Option<(AbortOnDropHandle<()>, Time)>,
     /// The calls that are owed an answer, each with whether sending it may fill the link.
     calls: HashMap<CallId, bool>,
     /// Those whose answer may be too long for a datagram, and since when each has had no session.
@@ -134,7 +131,7 @@ impl Pulse {
         &mut self,
         now: Time,
         patience: Duration,
-        ask: impl FnOnce() -> JoinSet<()>,
+        ask: impl FnOnce() -> AbortOnDropHandle<()>,
     ) -> bool {
         if !self.calls.is_empty() {
             self.owed_since.get_or_insert(now);
@@ -194,20 +191,19 @@ impl Driver {
         if pulse.note_arriving(self.handles.client.bytes_arriving()) {
             self.waiters.stall.end();
         }
-        let probe = pulse.probe.as_mut();
-        if self.waiters.is_empty() || probe.is_some_and(|it| it.0.try_join_next().is_some()) {
+        let probe = pulse.probe.as_ref();
+        if self.waiters.is_empty() || probe.is_some_and(|it| it.0.is_finished()) {
             pulse.reset();
             return false;
         }
         pulse.has_stopped(now, self.patience, || {
-            let (mut task, client) = (JoinSet::new(), self.handles.client.clone());
+            let client = self.handles.client.clone();
             let ask = async move {
                 while client.call(Call::TIP.at_least(0)).await.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
             };
-            task.spawn_on(ask, &self.handles.runtime);
-            task
+            AbortOnDropHandle::new(self.handles.runtime.spawn(ask))
         })
     }
 }

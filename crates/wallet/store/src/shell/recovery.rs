@@ -23,7 +23,7 @@ async fn read_tip(network: &ClientFile, patience: Duration) -> Result<CheckedHea
         connect(network, Default::default())?,
         network.keyring.clone(),
     );
-    let tip = tokio::time::timeout(patience, ledger.tip()).await;
+    let tip = tally_runtime::timeout(patience, ledger.tip()).await;
     tip.map_err(unreachable)?.map_err(unreachable)
 }
 
@@ -95,7 +95,7 @@ impl OpenWallet {
         options: Options,
     ) -> Result<(Self, PendingRecovery), Error> {
         request.check_made_by(kit, heir)?;
-        let is_old = path.exists();
+        let is_old = crate::store::disk::is_file(path);
         let blame_a_rotation = |error| match error {
             Error::LockedOut if is_old => DocumentError::OutdatedFile.into(),
             Error::LockedOut => Error::Setup(

@@ -1,17 +1,10 @@
 //! How the driver writes what the wallet has said, so that the disk holds up as little as it can.
 
-use std::{
-    mem,
-    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
-    thread,
-};
+use std::mem;
 
 use tally_protocol::MAX_NOTES;
 
-use super::{
-    Cores, SystemClocks,
-    driver::{Driver, Input},
-};
+use super::driver::Driver;
 use crate::{Change, Error, Output, Time};
 
 /// So many rows take some milliseconds to write, which is worth a thread.
@@ -36,7 +29,7 @@ impl Driver {
         let mut held = mem::take(&mut self.outputs.held);
         let is_long = changes.iter().map(rows).sum::<usize>() >= LONG_WRITE;
         if meanwhile == Meanwhile::Build || (meanwhile == Meanwhile::TakeReplies && is_long) {
-            self.write_on_a_thread(&changes, meanwhile)?;
+            self.write_long(&changes, meanwhile)?;
         } else if !changes.is_empty() || self.store.has_unsaved_memory() {
             self.note_what_was_learned();
             let is_call = |it: &mut Output| matches!(it, Output::Send { .. });
@@ -55,8 +48,28 @@ impl Driver {
         Ok(())
     }
 
-    /// What the wallet says meanwhile waits for the next write.
-    fn write_on_a_thread(&mut self, changes: &[Change], meanwhile: Meanwhile) -> Result<(), Error> {
+    /// A browser has one thread, so the wallet builds afterwards.
+    #[cfg(target_family = "wasm")]
+    fn write_long(&mut self, changes: &[Change], meanwhile: Meanwhile) -> Result<(), Error> {
+        self.note_what_was_learned();
+        self.store.apply(changes)?;
+        if meanwhile == Meanwhile::Build {
+            let now = self.now();
+            self.parts().0.poll(now);
+        }
+        Ok(())
+    }
+
+    /// It writes on another thread. What the wallet says meanwhile waits for the next write.
+    #[cfg(not(target_family = "wasm"))]
+    fn write_long(&mut self, changes: &[Change], meanwhile: Meanwhile) -> Result<(), Error> {
+        use std::{
+            panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+            thread,
+        };
+
+        use super::{Cores, SystemClocks, driver::Input};
+
         self.note_what_was_learned();
         let (mut exchange, store, inputs, queue) = self.parts();
         let (mut clock, handles) = (store.memory.clock, exchange.handles);

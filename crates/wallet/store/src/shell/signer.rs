@@ -111,7 +111,8 @@ impl OpenWallet {
             claims: 0,
             is_approval: true,
         };
-        let signed = tokio::task::spawn_blocking(move || signature(&*signer, &request));
+        let signed =
+            tally_runtime::Handle::current().spawn_blocking(move || signature(&*signer, &request));
         let signature = signed
             .await
             .ok()

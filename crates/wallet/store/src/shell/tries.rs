@@ -1,11 +1,11 @@
 //! Dates a new try, so that it passes over only the voids that came before it.
 
-use std::{collections::HashSet, sync::mpsc::Sender};
+use std::collections::HashSet;
 
 use super::{
     OpenWallet, Prepared, Terms,
     answers::wait_for_all,
-    driver::{Driver, Input},
+    driver::{Driver, Input, Sender},
 };
 use crate::{Error, Key, TryId, TryStart};
 

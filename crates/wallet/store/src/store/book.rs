@@ -4,14 +4,7 @@ mod codec;
 mod journal;
 pub(super) mod pages;
 
-use std::{
-    cell::Cell,
-    fs::File,
-    ops::Range,
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{cell::Cell, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
@@ -31,6 +24,7 @@ use super::{
     APPLICATION_ID, Commit, Fate, SAME_TABLES_SINCE, StoredOrder, VERSION,
     cipher::{Cipher, Passphrase},
     counts,
+    disk::{self, File},
     forks::AtWork,
     lock::{LONGEST_WAIT, Lock, Stamp, wait_to_lock},
     migrate::{OLDEST_VERSION, migrate},
@@ -52,6 +46,7 @@ pub struct Book {
     /// After the connection, which it must outlive. `None` is the system's own.
     pub(super) layer: Option<Arc<Layer>>,
     /// Last, so that it outlives the connection.
+    #[cfg_attr(target_family = "wasm", expect(dead_code))]
     at_work: AtWork,
 }
 
@@ -79,7 +74,7 @@ impl Book {
         passphrase: Option<&Passphrase>,
         patience: Duration,
     ) -> Result<Self, Error> {
-        if !path.is_file() {
+        if !disk::is_file(path) {
             return Err(Error::Missing(path.to_owned()));
         }
         let _at_work = AtWork::begin();
@@ -160,7 +155,7 @@ impl Book {
         layer: Option<Arc<Layer>>,
     ) -> Result<Self, Error> {
         let flags = flags | OpenFlags::SQLITE_OPEN_URI | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let (at_work, uri) = (AtWork::begin(), uri(&std::path::absolute(path)?, query));
+        let (at_work, uri) = (AtWork::begin(), uri(&disk::absolute(path)?, query));
         let connection = match &layer {
             Some(layer) => Connection::open_with_flags_and_vfs(uri, flags, layer.name()),
             None => Connection::open_with_flags(uri, flags),
@@ -197,6 +192,7 @@ impl Book {
     }
 
     /// Lets the process [fork](super::forks) during a `wait` that does not use the file.
+    #[cfg(not(target_family = "wasm"))]
     pub(crate) fn idle<T>(&self, wait: impl FnOnce() -> T) -> T {
         self.at_work.idle(wait)
     }
@@ -217,18 +213,18 @@ impl Book {
     /// A crash in a write leaves a journal, which SQLite plays back into whatever file has the
     /// name. If that is a backup, it would become a mix of two ages.
     fn drop_foreign_journal(path: &Path, layer: Option<Arc<Layer>>) -> Result<(), Error> {
-        let path = path.canonicalize()?;
+        let path = disk::canonicalize(path)?;
         let journal = beside(&path, "-journal");
-        if !journal.metadata().is_ok_and(|it| it.len() > 0) {
+        if !disk::length_at(&journal).is_ok_and(|it| it > 0) {
             return Ok(());
         }
-        let journal = match File::options().read(true).write(true).open(journal) {
+        let journal = match disk::open_to_write(&journal) {
             // Another process has played it back.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
             opened => opened?,
         };
         // One process judges it at a time. So any other that has the wallet's lock has judged it already.
-        wait_to_lock(&journal, &path, Instant::now() + LONGEST_WAIT)?;
+        wait_to_lock(&journal, &path, &mut { LONGEST_WAIT })?;
         let lock = match Lock::take(&path, Duration::ZERO) {
             Err(Error::InUse(_)) => return Ok(()),
             lock => lock?,
@@ -245,7 +241,7 @@ impl Book {
 
     /// Some writes take no lock, and their journal must not pass for that of the file that was here before.
     fn stamp_the_lock(&self, path: &Path) -> Result<(), Error> {
-        let lock = File::open(beside(&path.canonicalize()?, "-lock"));
+        let lock = File::open(beside(&disk::canonicalize(path)?, "-lock"));
         let is_replaced =
             |it: File| Ok::<_, Error>(Stamp::read(&it).was_replaced_by(self.stamp()?));
         if !lock.map_or(Ok(false), is_replaced)? {

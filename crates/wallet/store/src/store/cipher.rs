@@ -3,8 +3,8 @@
 use std::sync::{Arc, Mutex, PoisonError};
 
 use argon2::{Algorithm, Argon2, Params, Version};
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use tally_config::files::{checked, with_checksum};
+use tally_protocol::primitives::{Gcm, NONCE_BYTES, TAG_BYTES};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
@@ -18,9 +18,8 @@ const LANES: u32 = 4;
 const SALT_BYTES: usize = 12;
 const KEY_BYTES: usize = 32;
 const CHECK_BYTES: usize = 4;
-const TAG_BYTES: usize = 16;
 /// What encryption adds: the tag, and then the nonce.
-pub(super) const OVERHEAD: usize = TAG_BYTES + NONCE_LEN;
+pub(super) const OVERHEAD: usize = TAG_BYTES + NONCE_BYTES;
 
 /// What a file shows of its key: the salt, four more bytes of the derivation, and a CRC-32 of both.
 /// So a wrong passphrase is told from damage before any page is read.
@@ -76,11 +75,10 @@ impl Passphrase {
         let derive = || {
             let secret = self.derive::<{ KEY_BYTES + CHECK_BYTES }>(salt);
             let (key, check) = secret.split_at(KEY_BYTES);
-            let key = UnboundKey::new(&AES_256_GCM_SIV, key).expect("the key is 32 bytes");
             let id = with_checksum([salt, check].concat());
             Arc::new(Cipher {
                 id: id.try_into().expect("those are its parts"),
-                key: LessSafeKey::new(key),
+                key: Gcm::aes_256_siv(key.try_into().expect("the key is 32 bytes")),
             })
         };
         last.get_or_insert_with(derive).clone()
@@ -90,7 +88,7 @@ impl Passphrase {
 /// Nonces are random. A busy shop writes 2^32 pages in a year, which is all that plain GCM allows.
 pub(super) struct Cipher {
     pub id: KeyId,
-    key: LessSafeKey,
+    key: Gcm,
 }
 
 impl Cipher {
@@ -111,13 +109,7 @@ impl Cipher {
         let nonce = rand::random();
         let mut buffer = Vec::with_capacity(plain.len() + OVERHEAD);
         buffer.extend(plain);
-        self.key
-            .seal_in_place_append_tag(
-                Nonce::assume_unique_for_key(nonce),
-                Aad::from(context),
-                &mut buffer,
-            )
-            .expect("it is far below the cipher's limit");
+        self.key.seal(nonce, context, &mut buffer);
         buffer.extend(nonce);
         buffer
     }
@@ -125,12 +117,7 @@ impl Cipher {
     /// In place. `None` if anything has changed.
     pub fn decrypt<'a>(&self, context: &[u8], encrypted: &'a mut [u8]) -> Option<&'a [u8]> {
         let (buffer, nonce) = encrypted.split_last_chunk_mut()?;
-        let nonce = Nonce::assume_unique_for_key(*nonce);
-        Some(
-            self.key
-                .open_in_place(nonce, Aad::from(context), buffer)
-                .ok()?,
-        )
+        Some(self.key.open_in_place(*nonce, context, buffer)?)
     }
 }
 

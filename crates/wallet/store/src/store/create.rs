@@ -3,9 +3,7 @@
 
 use std::{
     ffi::OsString,
-    fs::{self, DirBuilder, File},
     io::ErrorKind,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -14,12 +12,11 @@ use tally_config::{
     ClientFile,
     files::{beside, folder_of},
 };
-use tempfile::TempPath;
 
 use super::{
     APPLICATION_ID, Book, Passphrase, SCHEMA, VERSION,
     book::pages::Layer,
-    counts,
+    counts, disk,
     lock::Lock,
     migrate::{ADDED_IN_4, ADDED_IN_5, ADDED_IN_6, ADDED_IN_7, ADDED_IN_8},
     rows::{Mark, Memory},
@@ -52,22 +49,18 @@ impl Folder {
         hidden.extend(wallet.file_name());
         let path = beside(&folder_of(wallet).join(hidden), "-unfinished");
         let path_of = |name| path.join(name);
-        match DirBuilder::new().mode(0o700).create(&path) {
+        match disk::create_folder(&path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
-            _ => File::create(path_of("maker"))?,
+            _ => disk::open_or_create(&path_of("maker"))?,
         };
         let _lock = Lock::take(&path_of("maker"), Duration::ZERO).map_err(|error| match error {
             Error::InUse(_) => Error::InUse(wallet.to_owned()),
             other => other,
         })?;
-        for left in fs::read_dir(&path)? {
-            let left = left?;
-            if left
-                .file_name()
-                .as_encoded_bytes()
-                .starts_with(FILE.as_bytes())
-            {
-                fs::remove_file(left.path())?;
+        for left in disk::files_in(&path)? {
+            let name = left.file_name().unwrap_or_default();
+            if name.as_encoded_bytes().starts_with(FILE.as_bytes()) {
+                disk::remove_file(left)?;
             }
         }
         Ok(Self { path, _lock })
@@ -76,7 +69,7 @@ impl Folder {
 
 impl Drop for Folder {
     fn drop(&mut self) {
-        _ = fs::remove_dir_all(&self.path);
+        _ = disk::remove_dir_all(&self.path);
     }
 }
 
@@ -87,7 +80,7 @@ impl Unpublished {
         keys: &Keys,
         passphrase: Option<&Passphrase>,
     ) -> Result<Self, Error> {
-        if name.symlink_metadata().is_ok() {
+        if disk::is_taken(name) {
             return Err(Error::Exists(name.to_owned()));
         }
         let file = Self {
@@ -97,9 +90,7 @@ impl Unpublished {
             passphrase: passphrase.cloned(),
             own_passphrase: None,
         };
-        let mut only_owner = File::options();
-        let only_owner = only_owner.write(true).create_new(true).mode(0o600);
-        only_owner.open(file.path())?;
+        disk::create_new(&file.path())?;
         let book = file.book()?;
         Layer::new(None).reserve_room(&book.connection)?;
         let changes = book.connection.unchecked_transaction()?;
@@ -148,19 +139,19 @@ impl Unpublished {
         book.rewrite(&self.path(), &keys, self.passphrase.as_ref())
     }
 
-    /// Gives the file its name, unless that is taken. Android allows no hard link to do it with.
+    /// Gives the file its name, unless that is taken.
     pub fn publish(self) -> Result<(), Error> {
         self.put_keys_for_good()?;
         // A journal that a deleted wallet left behind would be played back into the new one.
         let journal = beside(&self.name, "-journal");
-        if !self.name.exists() && journal.exists() {
-            fs::remove_file(journal)?;
+        if !disk::is_taken(&self.name) && disk::is_taken(&journal) {
+            disk::remove_file(journal)?;
         }
-        let renamed = TempPath::try_from_path(self.path())?.persist_noclobber(&self.name);
-        renamed.map_err(|failed| match failed.error.kind() {
+        let renamed = disk::rename_unless_taken(&self.path(), &self.name);
+        renamed.map_err(|failed| match failed.kind() {
             ErrorKind::AlreadyExists => Error::Exists(self.name.clone()),
-            _ => failed.error.into(),
+            _ => failed.into(),
         })?;
-        Ok(File::open(folder_of(&self.name))?.sync_all()?)
+        Ok(disk::sync_name(&self.name)?)
     }
 }

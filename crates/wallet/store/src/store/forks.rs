@@ -3,6 +3,11 @@
 //! SQLite keeps its mutexes and each file's locks in the process's memory. A child has no thread
 //! that would free those that were taken. These are atomics because it could inherit a mutex so too.
 
+#![cfg_attr(
+    target_family = "wasm",
+    expect(dead_code, reason = "a browser does not fork")
+)]
+
 use std::{
     sync::atomic::{AtomicIsize, AtomicUsize, Ordering::SeqCst},
     thread::sleep,

@@ -4,26 +4,18 @@
 //! a file that has taken its place. The [outbox](super::outbox) follows that.
 
 use std::{
-    fs::File,
     io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    process,
     sync::{Mutex, MutexGuard, PoisonError},
-    thread::sleep,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use rustix::{
-    fs::{FlockOperation, flock},
-    io::Errno,
-};
 use tally_config::files::beside;
 
+use super::disk::{self, File, FileExt, process_id, unlock};
 use crate::{Error, Store};
 
 pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(60);
-const POLL: Duration = Duration::from_millis(10);
 
 /// The descriptors that hold the locks, each with its process and its wallet. A fork shares a lock
 /// with the child, which must be able to find them all.
@@ -39,7 +31,7 @@ impl Store {
     pub fn drop_inherited_locks() {
         // A thread that had the list at the fork does not exist here, and will never return it.
         if let Ok(mut held) = HELD.try_lock() {
-            held.retain(|(owner, ..)| *owner == process::id());
+            held.retain(|(owner, ..)| *owner == process_id());
         }
     }
 }
@@ -81,23 +73,18 @@ pub(super) struct Lock {
 }
 
 impl Lock {
-    pub fn take(wallet: &Path, patience: Duration) -> Result<Self, Error> {
+    pub fn take(wallet: &Path, mut patience: Duration) -> Result<Self, Error> {
         // So that two names of one file share a lock.
-        let real = wallet.canonicalize()?;
-        let deadline = Instant::now() + patience;
-        let open = |suffix| {
-            let mut options = File::options();
-            let options = options.create(true).read(true).write(true).mode(0o600);
-            options.open(beside(&real, suffix))
-        };
-        let lock = |suffix| {
+        let real = disk::canonicalize(wallet)?;
+        let open = |suffix| disk::open_or_create(&beside(&real, suffix));
+        let mut lock = |suffix| {
             let file = open(suffix)?;
-            wait_to_lock(&file, wallet, deadline).map(|()| file)
+            wait_to_lock(&file, wallet, &mut patience).map(|()| file)
         };
         let next = lock("-next")?;
         let (locked, held) = (lock("-lock")?, open("-lock")?);
         unlock(&next)?;
-        all_held().push((process::id(), real.clone(), locked));
+        all_held().push((process_id(), real.clone(), locked));
         Ok(Self {
             held,
             next,
@@ -113,9 +100,8 @@ impl Lock {
         &self.held
     }
 
-    /// Syncing a new file does not make its name outlast a power cut.
     pub fn sync_name(&self) -> io::Result<()> {
-        File::open(self.wallet.with_file_name("."))?.sync_all()
+        disk::sync_name(&self.wallet)
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -142,34 +128,25 @@ impl Lock {
     }
 
     pub fn is_wanted(&self) -> bool {
-        try_lock(&self.next).is_err() || unlock(&self.next).is_err()
+        let locked = disk::lock(&self.next, &mut Duration::default());
+        !locked.unwrap_or(false) || unlock(&self.next).is_err()
     }
 }
 
 /// Closing is not enough while a forked child has the file open too.
 impl Drop for Lock {
     fn drop(&mut self) {
-        let is_own = |it: &mut (u32, PathBuf, File)| it.0 == process::id() && it.1 == self.wallet;
+        let is_own = |it: &mut (u32, PathBuf, File)| it.0 == process_id() && it.1 == self.wallet;
         let locked = all_held().extract_if(.., is_own).next();
         locked.inspect(|(.., file)| _ = unlock(file));
     }
 }
 
-pub(super) fn wait_to_lock(file: &File, wallet: &Path, deadline: Instant) -> Result<(), Error> {
-    loop {
-        match try_lock(file) {
-            Err(Errno::WOULDBLOCK) if Instant::now() < deadline => sleep(POLL),
-            Err(Errno::WOULDBLOCK) => return Err(Error::InUse(wallet.to_owned())),
-            locked => return Ok(locked.map_err(io::Error::from)?),
-        }
-    }
-}
-
-/// The standard library's locks do not work on Android.
-fn try_lock(file: &File) -> Result<(), Errno> {
-    flock(file, FlockOperation::NonBlockingLockExclusive)
-}
-
-fn unlock(file: &File) -> io::Result<()> {
-    Ok(flock(file, FlockOperation::Unlock)?)
+pub(super) fn wait_to_lock(
+    file: &File,
+    wallet: &Path,
+    patience: &mut Duration,
+) -> Result<(), Error> {
+    let locked = disk::lock(file, patience)?.then_some(());
+    locked.ok_or_else(|| Error::InUse(wallet.to_owned()))
 }

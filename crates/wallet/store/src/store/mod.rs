@@ -7,6 +7,7 @@ mod cipher;
 mod counts;
 mod create;
 mod cursors;
+pub mod disk;
 mod dropped;
 mod evidence;
 pub mod forks;

@@ -5,9 +5,7 @@
 //! written for. Any other is a backup, and is left as it is.
 
 use std::{
-    fs::File,
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
     path::Path,
     time::Duration,
 };
@@ -19,6 +17,7 @@ use tally_kernel::Address;
 
 use super::{
     Book, Store, StoredOrder,
+    disk::{self, File, FileExt},
     lock::Lock,
     rows::{Fate, Mark, Memory},
     write::{SAFE_WRITES, put, put_open_order},
@@ -73,7 +72,7 @@ impl Store {
             return Ok(false);
         }
         let file = self.lock.file();
-        if file.metadata()?.len() <= START {
+        if disk::length(file)? <= START {
             self.lock.sync_name()?;
         }
         let length = (body.len() as u32).to_le_bytes();
@@ -85,7 +84,7 @@ impl Store {
 
 /// For a reader, who would not see the orders of a process that has crashed.
 pub(super) fn recover_if_free(book: &Book, path: &Path) -> Result<(), Error> {
-    let file = File::open(beside(&path.canonicalize()?, "-lock"));
+    let file = File::open(beside(&disk::canonicalize(path)?, "-lock"));
     if !file.is_ok_and(|it| length(&it).is_ok_and(|it| it > 0)) {
         return Ok(());
     }

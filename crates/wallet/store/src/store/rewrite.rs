@@ -1,9 +1,7 @@
 //! Gives a wallet's file another passphrase: a copy is written under the new key, and takes its place.
 
 use std::{
-    fs::{self, File},
     io::ErrorKind,
-    os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -12,6 +10,7 @@ use tally_config::files::beside;
 use super::{
     Book, Passphrase, Store,
     book::{pages::Layer, uri},
+    disk,
     write::{SAFE_WRITES, put_keys},
 };
 use crate::{Error, Keys};
@@ -23,7 +22,7 @@ fn copy_of(wallet: &Path) -> PathBuf {
 /// Removes what a rewrite has left, which may have no passphrase.
 pub(super) fn remove_copy(wallet: &Path) -> Result<(), Error> {
     for file in [beside(&copy_of(wallet), "-journal"), copy_of(wallet)] {
-        match fs::remove_file(file) {
+        match disk::remove_file(file) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
             _ => {}
         }
@@ -47,12 +46,8 @@ impl Book {
             let lock = "PRAGMA main.locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT";
             old.connection
                 .execute_batch(&format!("{SAFE_WRITES} {lock}"))?;
-            let file = File::options()
-                .write(true)
-                .create_new(true)
-                .mode(0o600)
-                .open(&copy)?;
-            fchown(&file, Some(path.metadata()?.uid()), None)?;
+            let file = disk::create_new(&copy)?;
+            disk::copy_owner(path, &file)?;
             layer.reserve_room(&old.connection)?;
             let target = uri(&copy, &format!("vfs={}", layer.name().to_string_lossy()));
             old.connection.execute("VACUUM INTO ?", [target])?;
@@ -61,7 +56,7 @@ impl Book {
             put_keys(&new.connection, keys)?;
             drop(new);
             file.sync_all()?;
-            Ok(fs::rename(&copy, path)?)
+            Ok(disk::rename(&copy, path)?)
         };
         let replaced: Result<(), Error> = replace();
         replaced.and(remove_copy(path))

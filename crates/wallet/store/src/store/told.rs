@@ -2,9 +2,9 @@
 //!
 //! It stands in the lock's file, whose room is taken already, so that it is noted on a full disk too.
 
-use std::{io, os::unix::fs::FileExt};
+use std::io;
 
-use super::{Book, Store, lock::Lock};
+use super::{Book, Store, disk::FileExt, lock::Lock};
 use crate::Key;
 
 /// A sector of its own, between the count and the outbox.

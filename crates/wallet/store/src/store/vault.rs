@@ -1,7 +1,7 @@
 //! The keys, as a wallet's file holds them.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::primitives::Gcm;
 use zeroize::Zeroizing;
 
 use super::Passphrase;
@@ -32,9 +32,7 @@ impl Vault {
         let secret = passphrase
             .ok_or(Error::NeedsPassphrase)?
             .derive::<32>(&salt);
-        let key = UnboundKey::new(&AES_256_GCM, &*secret).expect("the key is 32 bytes");
-        let nonce = Nonce::assume_unique_for_key(nonce);
-        let plain = LessSafeKey::new(key).open_in_place(nonce, Aad::empty(), &mut buffer);
-        borsh::from_slice(plain.or(Err(Error::WrongPassphrase))?).or(Err(Error::Damaged))
+        let plain = Gcm::aes_256(&secret).open_in_place(nonce, &[], &mut buffer);
+        borsh::from_slice(plain.ok_or(Error::WrongPassphrase)?).or(Err(Error::Damaged))
     }
 }

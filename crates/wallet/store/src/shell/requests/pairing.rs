@@ -3,8 +3,8 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Instant};
 
 use tally_kernel::Forbidden;
+use tally_runtime::timeout;
 use tally_timing::{SLOWEST_ANSWER, unix_time};
-use tokio::time::timeout;
 
 use crate::{
     Book, Copied, Error, Key, LostPayments, OpenWallet, PaymentRequest, RequestChanges,

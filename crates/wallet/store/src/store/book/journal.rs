@@ -4,9 +4,8 @@
 //! own file has either its nonce, or the one in the header that the journal has saved.
 //! An earlier release leaves no nonce. In a file that it can write, SQLite's count of changes shows an older copy.
 
-use std::{fs::File, os::unix::fs::FileExt};
-
 use super::codec::{self, Header, LAST_WRITE};
+use crate::store::disk::{File, FileExt};
 
 pub type Nonce = [u8; 4];
 

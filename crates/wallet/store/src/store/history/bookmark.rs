@@ -1,6 +1,6 @@
 //! The history's cursors. They count in one file's places, so each is sealed to that numbering.
 
-use aws_lc_rs::digest::{SHA256, digest};
+use sha2::{Digest, Sha256};
 
 use crate::{Book, Error};
 
@@ -56,7 +56,7 @@ impl Bookmark {
         let numbering: String = book.value(sql, [last_committed])?;
         // A lost payment that is made again leaves that list, and the rest move up.
         let sealed = format!("{numbers} {} {numbering}", book.count_lost()?);
-        let seal = digest(&SHA256, sealed.as_bytes());
-        Ok(format!("{numbers}.{}", hex::encode(&seal.as_ref()[..8])))
+        let seal = Sha256::digest(sealed);
+        Ok(format!("{numbers}.{}", hex::encode(&seal[..8])))
     }
 }
