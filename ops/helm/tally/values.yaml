@@ -27,6 +27,16 @@ gateway:
   balancer: {}
   # An OpenTelemetry collector for traces, such as http://collector:4318.
   otlpEndpoint: ""
+  # For wallets in browsers: see docs/browser.md.
+  web:
+    # With a domain, an ingress serves each gateway at https://gateway-N.DOMAIN.
+    domain: ""
+    ingressClass: ""
+    # A secret with a public certificate for those names.
+    tlsSecret: ""
+    annotations: {}
+    # The addresses or ranges of the proxies whose X-Forwarded-For is believed.
+    trustedProxies: []
 dispatcher:
   count: 2
   resources:

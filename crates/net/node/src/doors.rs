@@ -105,7 +105,8 @@ mod tests {
     async fn every_door_gets_its_share_of_a_ports_connections() {
         let (authority, (port, address)) = (TestAuthority::new(), loopback_listener());
         let tls = authority.identity(Peer::gateway(0));
-        let mut accepted = listener::accept(port, Vec::new(), &tls, Admit::Anyone, &[]).unwrap();
+        let mut accepted =
+            listener::accept(port, Vec::new(), &tls, Admit::Anyone(None), &[]).unwrap();
         let phone = TlsConnector::from(Arc::new(tls.client_config().unwrap()));
         let mut shares = [0; 4];
         for _ in 0..20 {

@@ -29,6 +29,7 @@ pub mod testing;
 pub mod threads;
 mod tls;
 mod warm_channel;
+mod web;
 pub mod witness;
 
 pub use certificates::{CertificateAuthority, Terms};

@@ -26,6 +26,7 @@ use tally_api::{
 };
 use tally_client::{
     channel::HTTP2,
+    sockets::Stream,
     wire::{HTTP2_FILLER, Socket, Wire},
 };
 use tally_protocol::PublicKey;
@@ -47,6 +48,7 @@ use crate::{
     metrics,
     places::{Place, Places},
     threads::{self, Watcher},
+    web::{TLS_HANDSHAKE, Web},
 };
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -126,7 +128,8 @@ pub struct Caller {
 
 #[derive(Clone)]
 pub(crate) enum Admit {
-    Anyone,
+    /// Browsers too, if it has a `Web`.
+    Anyone(Option<Arc<Web>>),
     Roles(Arc<[Role]>),
 }
 
@@ -284,8 +287,14 @@ async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
         };
         let entrance = entrance.clone();
         tokio::spawn(async move {
-            if let Ok(1) = while_placed(&place, socket.peek(&mut [0])).await {
-                entrance.let_in(socket, address, place, door).await;
+            let mut first = [0];
+            if let Ok(1) = while_placed(&place, socket.peek(&mut first)).await
+                && socket.set_nodelay(true).is_ok()
+                && let fd = socket.as_raw_fd()
+                && let Some((socket, address, place)) =
+                    entrance.find_tls(first, socket, address, place).await
+            {
+                entrance.let_in((fd, socket), address, place, door).await;
             }
         });
         OptionFuture::from(pause).await;
@@ -311,12 +320,37 @@ impl Entrance {
     /// Phones answer a slow gateway with new connections, which would slow it further.
     fn rest_after(&self, work: Duration) -> Option<Sleep> {
         let rest = (self.rest)(work);
-        (matches!(self.admit, Admit::Anyone) && !rest.is_zero()).then(|| sleep(rest))
+        (matches!(self.admit, Admit::Anyone(_)) && !rest.is_zero()).then(|| sleep(rest))
+    }
+
+    /// A browser's TLS is inside a WebSocket, and takes the place of whoever is behind its proxy.
+    async fn find_tls(
+        &self,
+        [first]: [u8; 1],
+        socket: TcpStream,
+        address: SocketAddr,
+        place: Place,
+    ) -> Option<(Box<dyn Stream>, SocketAddr, Place)> {
+        let web = match &self.admit {
+            Admit::Anyone(Some(web)) if first != TLS_HANDSHAKE => web,
+            _ => return Some((Box::new(socket), address, place)),
+        };
+        let (tunnel, caller) = tokio::select! {
+            upgraded = Box::pin(web.serve(socket, address)) => upgraded?,
+            () = poll_fn(|context| place.poll_displaced(context)) => return None,
+            () = self.ready.closed() => return None,
+        };
+        drop(place);
+        Some((
+            tunnel,
+            (caller, address.port()).into(),
+            self.places.take(caller)?,
+        ))
     }
 
     async fn let_in(
         self: Arc<Self>,
-        socket: TcpStream,
+        socket: (RawFd, Box<dyn Stream>),
         address: SocketAddr,
         place: Place,
         door: usize,
@@ -337,10 +371,10 @@ impl Entrance {
     /// Also returns whether the connection is a spare.
     async fn secure(
         &self,
-        socket: TcpStream,
+        (fd, socket): (RawFd, Box<dyn Stream>),
         door: usize,
     ) -> io::Result<(TlsStream<Socket>, bool)> {
-        let (fd, socket) = (socket.as_raw_fd(), Socket::new(Box::new(socket)));
+        let socket = Socket::new(socket);
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let taker = door
             .checked_rem(self.head_starts.len())
@@ -387,12 +421,11 @@ impl Entrance {
 
     async fn handshake(
         &self,
-        socket: TcpStream,
+        socket: (RawFd, Box<dyn Stream>),
         address: SocketAddr,
         mut place: Place,
         door: usize,
     ) -> io::Result<Connection> {
-        socket.set_nodelay(true)?;
         let start = Instant::now();
         let (stream, is_spare) = while_placed(&place, self.secure(socket, door)).await?;
         let certificate = stream

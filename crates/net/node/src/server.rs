@@ -33,6 +33,7 @@ use crate::{
     doors,
     listener::{self, Admit},
     threads,
+    web::Web,
 };
 
 /// Long-lived streams never end by themselves, so a stopping server waits only this long.
@@ -180,7 +181,8 @@ pub async fn serve_public<H: Handler>(
     )];
     let datagrams = DatagramServer::new(handler.clone(), datagram_secret, unix_time());
     let (head_starts, _doors) = doors::open(listener.local_addr()?, threads::doors()?, &datagrams)?;
-    let connections = listener::accept(listener, head_starts, tls, Admit::Anyone, PROTOCOLS)?;
+    let admit = Admit::Anyone(Some(Web::open(threads::doors()?, &datagrams)?));
+    let connections = listener::accept(listener, head_starts, tls, admit, PROTOCOLS)?;
     let server = Server::builder()
         .initial_stream_window_size(PUBLIC_WINDOW)
         .initial_connection_window_size(PUBLIC_WINDOW)

@@ -49,10 +49,14 @@ spec:
         - name: TALLY_PROVER_NAME
           valueFrom:
             fieldRef: { fieldPath: metadata.name }
-      {{- else if and (eq .role "gateway") .values.gateway.otlpEndpoint }}
+      {{- else if eq .role "gateway" }}
       env:
+        - name: TALLY_TRUSTED_PROXIES
+          value: {{ join "," (.values.gateway.web).trustedProxies | quote }}
+        {{- with .values.gateway.otlpEndpoint }}
         - name: OTEL_EXPORTER_OTLP_ENDPOINT
-          value: {{ quote .values.gateway.otlpEndpoint }}
+          value: {{ quote . }}
+        {{- end }}
       {{- end }}
       resources: {{ toJson (index .values .role).resources }}
       securityContext:

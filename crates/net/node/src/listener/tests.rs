@@ -19,7 +19,8 @@ impl RationedPort {
     fn new(rest: fn(Duration) -> Duration) -> Self {
         let (port, address) = loopback_listener();
         let tls = TestAuthority::new().identity(Peer::gateway(0));
-        let accepted = accept_resting(port, Vec::new(), &tls, Admit::Anyone, &[], rest).unwrap();
+        let accepted =
+            accept_resting(port, Vec::new(), &tls, Admit::Anyone(None), &[], rest).unwrap();
         Self {
             address,
             tls,

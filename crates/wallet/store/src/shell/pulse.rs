@@ -263,8 +263,13 @@ fn a_lull_outlasts_a_reply_that_comes_in_bursts() {
     assert_eq!(ends_at(0, |_| true), Some(13), "if nothing ever comes");
 }
 
-#[test]
-fn patience_runs_from_the_first_question_that_has_no_answer() {
+#[cfg(test)]
+fn no_probe() -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(std::future::pending()))
+}
+
+#[tokio::test]
+async fn patience_runs_from_the_first_question_that_has_no_answer() {
     let at = Duration::from_secs;
     let gives_up_at = |call_at| {
         let mut pulse = Pulse::default();
@@ -272,7 +277,7 @@ fn patience_runs_from_the_first_question_that_has_no_answer() {
             if Some(now) == call_at {
                 pulse.sent(CallId::default(), &Call::TIP);
             }
-            pulse.has_stopped(at(now), at(30), JoinSet::new)
+            pulse.has_stopped(at(now), at(30), no_probe)
         })
     };
     // With no call before it, the first question is the probe, at 19 s.
@@ -280,15 +285,15 @@ fn patience_runs_from_the_first_question_that_has_no_answer() {
     assert_eq!(ends, [30, 40, 49, 49].map(Some));
 }
 
-#[test]
-fn a_read_that_may_be_long_is_waited_for_only_while_its_reply_comes_in() {
+#[tokio::test]
+async fn a_read_that_may_be_long_is_waited_for_only_while_its_reply_comes_in() {
     let at = Duration::from_secs;
     let gives_up_at = |last_bytes_at: u64| {
         let mut pulse = Pulse::default();
         pulse.sent(CallId::default(), &Call::NotePaths(vec![7]));
         (0..1000).find(|&now| {
             pulse.note_arriving(SLOWEST_BYTES_PER_SECOND * now.min(last_bytes_at));
-            pulse.has_stopped(at(now), at(30), JoinSet::new)
+            pulse.has_stopped(at(now), at(30), no_probe)
         })
     };
     assert_eq!([0, 200].map(gives_up_at), [30, 230].map(Some));
