@@ -141,9 +141,7 @@ test("a tab that is killed while it makes a wallet leaves none, or a whole one",
       });
     const [worker, made] = [maker.waitForEvent("worker"), make(maker)];
     await worker;
-    hasHung = await killAt(maker, step, () =>
-      Promise.all([made, release()]),
-    );
+    hasHung = await killAt(maker, step, () => Promise.all([made, release()]));
     const next = await barePage();
     const found = await make(next);
     address ??= found;
