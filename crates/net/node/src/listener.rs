@@ -22,7 +22,7 @@ use socket2::{Domain, Type};
 use tally_api::{
     datagram,
     frames::{BACKGROUND_NAME, FILLER, SESSION_PROTOCOL, SPARE_NAME},
-    serve::{self, Port},
+    serve::{self, Chore, Port},
 };
 use tally_client::{
     channel::HTTP2,
@@ -47,7 +47,7 @@ use crate::{
     doors::HeadStarts,
     metrics,
     places::{Place, Places},
-    threads::{self, Watcher},
+    threads::Watcher,
     web::{TLS_HANDSHAKE, Web},
 };
 
@@ -72,9 +72,6 @@ const BACKGROUND_TURN_TIMEOUT: Duration = SLOWEST_ANSWER;
 /// A busy thread comes round only a few times a second, and a pool's provers all dial at once. So it
 /// makes this many nodes' handshakes in one round, which takes about 10 ms.
 const NODE_TURNS: usize = 32;
-/// About what a connection takes of a core up to its hello, with the head start in that, and from there on.
-const HELLO_WORK: Duration = Duration::from_micros(100);
-const HANDSHAKE_WORK: Duration = Duration::from_micros(300);
 /// Finished handshakes that the server has not picked up yet.
 const READY_QUEUE: usize = 1024;
 /// Accepting fails when file descriptors run out, and retrying at once would spin.
@@ -141,23 +138,17 @@ pub(crate) fn accept(
     admit: Admit,
     protocols: &[&[u8]],
 ) -> Result<mpsc::Receiver<Connection>> {
-    accept_resting(
-        listener,
-        head_starts,
-        tls,
-        admit,
-        protocols,
-        threads::rest_after,
-    )
+    accept_resting(listener, head_starts, tls, admit, protocols, |_| Duration::ZERO)
 }
 
-fn accept_resting(
+/// The same, with each chore put off for as long as `rest` says.
+pub(crate) fn accept_resting(
     listener: TcpListener,
     head_starts: HeadStarts,
     tls: &Tls,
     admit: Admit,
     protocols: &[&[u8]],
-    rest: fn(Duration) -> Duration,
+    rest: impl Fn(Chore) -> Duration + Send + Sync + 'static,
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
@@ -180,7 +171,7 @@ fn accept_resting(
         room_wanted: Arc::default(),
         turns: Semaphore::new(workers * if mutual { NODE_TURNS } else { 1 }).into(),
         background_turn: Semaphore::new(1),
-        rest,
+        rest: Box::new(rest),
         head_starts,
         admit,
         tls: tls.clone(),
@@ -248,7 +239,7 @@ struct Entrance {
     /// leaves takes one core at most, and no payer's handshake waits behind it.
     background_turn: Semaphore,
     /// How long to put off more of some work.
-    rest: fn(Duration) -> Duration,
+    rest: Box<dyn Fn(Chore) -> Duration + Send + Sync>,
     head_starts: HeadStarts,
     admit: Admit,
     tls: Tls,
@@ -258,7 +249,6 @@ struct Entrance {
 }
 
 async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
-    let workers = Handle::current().metrics().num_workers() as u32;
     // Connections are dealt out among the doors in turn.
     for door in (0..usize::MAX).cycle() {
         let accepted = tokio::select! {
@@ -273,7 +263,7 @@ async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
                 continue;
             }
         };
-        let pause = entrance.rest_after(HELLO_WORK / workers);
+        let pause = entrance.rest_after(Chore::Accept);
         // Those who gave up in the queue must not take the turns of those who still wait.
         if pause.is_some() && has_hung_up(socket.as_raw_fd()) {
             continue;
@@ -318,9 +308,9 @@ fn displaced() -> io::Error {
 
 impl Entrance {
     /// Phones answer a slow gateway with new connections, which would slow it further.
-    fn rest_after(&self, work: Duration) -> Option<Sleep> {
-        let rest = (self.rest)(work);
-        (matches!(self.admit, Admit::Anyone(_)) && !rest.is_zero()).then(|| sleep(rest))
+    fn rest_after(&self, chore: Chore) -> Option<Sleep> {
+        let rest = (self.rest)(chore);
+        (!rest.is_zero()).then(|| sleep(rest))
     }
 
     /// A browser's TLS is inside a WebSocket, and takes the place of whoever is behind its proxy.
@@ -406,12 +396,11 @@ impl Entrance {
         } else {
             &self.config
         };
-        let pause = self.rest_after(HANDSHAKE_WORK);
-        if pause.is_some() && has_hung_up(fd) {
+        if has_hung_up(fd) {
             return Err(io::Error::other("the caller hung up before its turn"));
         }
         let rest = hello.into_stream(config.clone());
-        match pause {
+        match self.rest_after(Chore::Handshake) {
             Some(pause) => _ = tokio::spawn(pause.map(|()| drop(turn))),
             None => drop(turn),
         }

@@ -182,7 +182,9 @@ pub async fn serve_public<H: Handler>(
     let datagrams = DatagramServer::new(handler.clone(), datagram_secret, unix_time());
     let (head_starts, _doors) = doors::open(listener.local_addr()?, threads::doors()?, &datagrams)?;
     let admit = Admit::Anyone(Some(Web::open(threads::doors()?, &datagrams)?));
-    let connections = listener::accept(listener, head_starts, tls, admit, PROTOCOLS)?;
+    let gate = handler.clone();
+    let rest = move |chore| gate.delay_for(chore);
+    let connections = listener::accept_resting(listener, head_starts, tls, admit, PROTOCOLS, rest)?;
     let server = Server::builder()
         .initial_stream_window_size(PUBLIC_WINDOW)
         .initial_connection_window_size(PUBLIC_WINDOW)

@@ -8,7 +8,6 @@
 
 mod load;
 mod rota;
-mod shortage;
 
 use std::{
     cell::Cell,
@@ -17,7 +16,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::Poll,
     thread,
@@ -35,7 +34,6 @@ use tokio_util::task::AbortOnDropHandle;
 use self::{
     load::{Load, SAMPLE},
     rota::Rota,
-    shortage::{Shortage, thread_times},
 };
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
@@ -50,7 +48,6 @@ struct Threads {
     is_crowded: AtomicBool,
     /// What movable tasks have taken on the other threads since the last sample.
     away_nanos: AtomicU64,
-    rest_per_work: AtomicU32,
     /// See [`turn_wait`].
     turn_wait_nanos: AtomicU64,
 }
@@ -66,7 +63,6 @@ pub fn start(turn: Duration) -> io::Result<()> {
         turn,
         is_crowded: false.into(),
         away_nanos: 0.into(),
-        rest_per_work: 0.into(),
         turn_wait_nanos: 0.into(),
     };
     (THREADS.set(threads)).map_err(|_| io::Error::other("the home thread has been started"))?;
@@ -183,11 +179,6 @@ pub fn turn_wait() -> Duration {
     )
 }
 
-/// How long to put off more of some `work` that only brings in new calls.
-pub(crate) fn rest_after(work: Duration) -> Duration {
-    work * THREADS.get().map_or(0, |it| it.rest_per_work.load(Relaxed))
-}
-
 /// The home thread does not keep up alone.
 fn is_crowded() -> bool {
     (THREADS.get()).is_some_and(|threads| threads.is_crowded.load(Relaxed))
@@ -243,7 +234,7 @@ impl Threads {
             "door_threads_awake",
             "Threads that serve the public port beside the home thread",
         );
-        let (mut rota, mut shortage) = (None, Shortage::default());
+        let mut rota = None;
         for probed in (0..usize::MAX).cycle() {
             sleep(SAMPLE).await;
             let asked = Instant::now();
@@ -256,8 +247,6 @@ impl Threads {
             let home = self.home.load.lock().sample(Instant::now(), away);
             self.is_crowded.store(home.is_crowded, Relaxed);
             crowded.set(home.is_crowded.into());
-            let rest = thread_times().map_or(0, |it| shortage.sample(Instant::now(), it));
-            self.rest_per_work.store(rest, Relaxed);
             if let Some(doors) = self.doors.get() {
                 let read = |it: &TurnTaker| it.load.lock().sample(Instant::now(), Duration::ZERO);
                 let (readings, now) = (Vec::from_iter(doors.iter().map(read)), Instant::now());

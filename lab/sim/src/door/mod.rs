@@ -90,6 +90,13 @@ impl World {
     /// Follows each poll of the gateway's machine.
     pub fn poll_door(&mut self, index: usize) {
         self.send_datagrams(index);
+        let (node, now) = (Node::Gateway(index), self.epoch + self.net.now);
+        let hardware = self.net.hardware.get_mut(&node);
+        let made = hardware.map_or(0, |it| std::mem::take(&mut it.handshakes));
+        let rest = |_| (self.gateways[index].machine.gate()).delay_for(now, Chore::Handshake);
+        if let Some(rest) = (0..made).map(rest).max().filter(|it| !it.is_zero()) {
+            self.net.put_off(node, Kind::Handshake, rest);
+        }
     }
 
     fn door(&mut self, index: usize) -> &mut Door {

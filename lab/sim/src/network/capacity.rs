@@ -56,6 +56,8 @@ pub struct Hardware {
     /// Datagrams that it has been sent, and those of them or of its own that found no room.
     pub datagrams: usize,
     pub dropped: usize,
+    /// Those that its cores have made, and its door has yet to hear of.
+    pub handshakes: usize,
 }
 
 impl Hardware {
@@ -84,6 +86,7 @@ impl Network {
             sent_bytes: BTreeMap::new(),
             datagrams: 0,
             dropped: 0,
+            handshakes: 0,
         });
         it.capacity = capacity;
         (it.stations.iter_mut().zip(buffers)).for_each(|(it, buffer)| it.buffer = buffer);
@@ -114,6 +117,20 @@ impl Network {
             let takes = (cpu * self.scale as u32).div_f64(it.capacity.cores);
             it.stations[Stage::Cores as usize].spend(self.now, (None, kind), takes);
         }
+    }
+
+    /// The node's cores take no message of that kind for so long.
+    pub fn put_off(&mut self, node: Node, kind: Kind, time: Duration) {
+        let hold = move |net: &mut Self, is_held| {
+            let it = net.hardware.get_mut(&node).expect("it has cores");
+            it.stations[Stage::Cores as usize].hold((None, kind), is_held);
+            net.serve(node, Stage::Cores);
+        };
+        hold(self, true);
+        self.after(node, time, move |world| {
+            hold(&mut world.net, false);
+            Ok(())
+        });
     }
 
     /// Whether a stream's writer may go on.
@@ -215,6 +232,9 @@ impl Network {
                     .extend(station.next_turn().map(|at| (at, node, stage)));
                 return;
             };
+            if stage == Stage::Cores && delivery.message.kind == Kind::Handshake {
+                self.hardware.get_mut(&node).expect("it has cores").handshakes += 1;
+            }
             match stage {
                 Stage::WayOut => self.travel(at, delivery),
                 Stage::WayIn | Stage::Cores => {

@@ -22,6 +22,8 @@ struct Line<T> {
     had: Duration,
     /// When it was last empty.
     filled_at: Time,
+    /// It has no turn meanwhile.
+    is_held: bool,
 }
 
 pub struct Station<L, T> {
@@ -71,6 +73,14 @@ impl<L: Copy + Ord, T> Station<L, T> {
         }
     }
 
+    pub fn hold(&mut self, name: L, is_held: bool) {
+        if let Some(line) = self.lines.get_mut(&name) {
+            self.turns.remove(&(line.had, name));
+            (line.is_held, line.had) = (is_held, line.had.max(self.level));
+            self.turns.extend((!is_held && !line.jobs.is_empty()).then_some((line.had, name)));
+        }
+    }
+
     /// The job at the head of each line.
     pub fn heads(&self) -> impl Iterator<Item = &T> {
         (self.turns.iter()).map(|(_, name)| &self.lines[name].jobs[0].item)
@@ -82,10 +92,11 @@ impl<L: Copy + Ord, T> Station<L, T> {
             bytes: 0,
             had: Duration::ZERO,
             filled_at: now,
+            is_held: false,
         });
         if line.jobs.is_empty() {
             (line.had, line.filled_at) = (line.had.max(self.level), now);
-            self.turns.insert((line.had, name));
+            self.turns.extend((!line.is_held).then_some((line.had, name)));
         }
         line.bytes += job.bytes;
         line.jobs.push_back(job);

@@ -80,6 +80,7 @@ impl Cores {
         proved_share: f64,
         is_closed: bool,
     ) -> Option<f64> {
+        let datagrams_wait = self.shortest[Queue::Datagrams as usize] > Some(LONG_WAIT);
         let waits = std::mem::take(&mut self.shortest).into_iter().flatten();
         let wait = waits.max().unwrap_or_default();
         let long_wait = LONG_WAIT.mul_f64(super::tune("LONG", 1.0)).max(PROVED_QUEUE.mul_f64(proved_share.powi(2)));
@@ -89,7 +90,7 @@ impl Cores {
             false => (0, self.short_ticks.saturating_add(1)),
         };
         self.carried += NEWEST * (carried - self.carried);
-        if !is_closed && self.long_ticks < STANDING_TICKS {
+        if !is_closed && self.long_ticks < STANDING_TICKS && !(datagrams_wait && self.long_ticks >= 2) {
             return None;
         }
         self.capacity = match (is_closed, self.is_strained()) {

@@ -12,7 +12,7 @@ use crate::Client;
 /// Work is counted in small reads, from the call to its answer. `journal/gate.md` has the measurements.
 const JOB_WORK: f64 = 3.0;
 pub(super) const DATAGRAM_WORK: f64 = 1.0;
-pub(super) const HANDSHAKE_WORK: f64 = 12.0;
+pub(super) const HANDSHAKE_WORK: f64 = 8.0;
 pub(super) const PING_WORK: f64 = 1.0;
 /// So many bytes cost the gateway as much as a small read, and the stages behind it as much as a payment.
 const BYTES_A_UNIT: usize = 1 << 10;

@@ -140,12 +140,13 @@ impl Gate {
     /// How long to put off a handshake, or the answer to a ping. Nobody could be told of a refusal.
     pub fn delay_for(&self, now: Instant, chore: Chore) -> Duration {
         let (kind, work) = match chore {
+            Chore::Accept => (Kind::Handshakes, 0.0),
             Chore::Handshake => (Kind::Handshakes, HANDSHAKE_WORK),
             Chore::Ping => (Kind::Pings, PING_WORK),
         };
         let it = &mut *self.0.lock();
         it.span.chores += work;
-        it.totals[kind as usize].served += 1;
+        it.totals[kind as usize].served += u64::from(work > 0.0);
         let meter = it.work.as_mut();
         meter.map_or(Duration::ZERO, |it| {
             it.reserve(now, kind, work, LONGEST_DELAY)

@@ -128,6 +128,8 @@ struct Exchange<A> {
     wants_directory: bool,
     request_bytes: usize,
     is_payment: bool,
+    /// At the door. A repeat or a probe then gets a second copy of the refusal, and is not opened again.
+    is_refused: bool,
 }
 
 impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
@@ -206,7 +208,11 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             came: now,
         };
         if !datagram::looks_sealed(&request.bytes) {
-            return self.signal(from, &packet, Kind::UseSession);
+            // A door that is behind may have dropped its request, and a session would only cost it more.
+            if self.behind(now) < FULL_AFTER {
+                self.signal(from, &packet, Kind::UseSession);
+            }
+            return;
         }
         let is_full = self.is_full(now);
         match self.pause_for(&request, is_full) {
@@ -386,6 +392,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
                 wants_directory,
                 request_bytes: datagram::size_in_packets(sealed.bytes.len()).0,
                 is_payment,
+                is_refused: false,
             }),
             // Its proof is made while the phone opens a session, and nothing sent here depends on it.
             Freshness::Unknown if is_payment => None,
@@ -402,7 +409,8 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             Ok(request) => request,
             Err(refusal) => {
                 self.handler.refused(&refusal);
-                exchange.as_mut()?.is_payment = false;
+                let it = exchange.as_mut()?;
+                (it.is_payment, it.is_refused) = (false, true);
                 self.finish(now, exchange?, refusal.into());
                 return Some(Begun::Refused);
             }
@@ -462,13 +470,13 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
                 let left = allowance.checked_sub(cost(it));
                 left.inspect(|&left| allowance = left).is_some()
             });
-        let most = match exchange.is_payment {
+        let most = match exchange.is_payment || exchange.is_refused {
             true => PAYMENT_REPLY_COPIES,
             false => 1,
         };
         for (earlier, (copy, sealed)) in fitting.take(most).enumerate() {
             let packets = datagram::split(Kind::Reply, call, copy, sealed);
-            match earlier > 0 && exchange.copy & FRUGAL != 0 {
+            match earlier > 0 && (exchange.is_refused || exchange.copy & FRUGAL != 0) {
                 true => self
                     .second_copies
                     .keep(now, (from, call), packets.collect()),

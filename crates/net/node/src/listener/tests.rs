@@ -16,7 +16,7 @@ struct RationedPort {
 
 impl RationedPort {
     /// It takes nothing before the test first waits.
-    fn new(rest: fn(Duration) -> Duration) -> Self {
+    fn new(rest: fn(Chore) -> Duration) -> Self {
         let (port, address) = loopback_listener();
         let tls = TestAuthority::new().identity(Peer::gateway(0));
         let accepted =
@@ -59,7 +59,7 @@ async fn those_who_left_the_queue_take_no_rest() {
 
 #[tokio::test]
 async fn nor_do_those_who_are_found_gone_when_their_handshakes_turn_comes() {
-    let port = RationedPort::new(|work| AN_HOUR * u32::from(work == HANDSHAKE_WORK));
+    let port = RationedPort::new(|chore| AN_HOUR * u32::from(chore == Chore::Handshake));
     (0..20).for_each(|_| drop(port.say_hello()));
     port.lets_a_phone_in().await;
 }
