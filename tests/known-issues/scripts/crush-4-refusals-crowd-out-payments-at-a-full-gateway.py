@@ -29,7 +29,7 @@ def case(net):
     loop.kill()
     net.results()
     shed = {
-        f"shed_{it}": ("gateway", f'gateway_calls_shed_total.lane="{it}".')
+        f"shed_{it}": ("gateway", f'gateway_calls_shed_total.kind="{it}".')
         for it in ("payments", "retries", "outcomes", "reads")
     }
     net.table(
@@ -38,7 +38,6 @@ def case(net):
         committed=("replica-0", "transactions_committed_total"),
         refusals=("gateway", "refusals_total.*"),
         **shed,
-        in_lanes=("gateway", "gateway_calls_waiting", "now"),
         failed_handshakes=("gateway", "connections_refused_total"),
     )
     late = net.late_share(32, 46)

@@ -145,21 +145,14 @@ mod tests {
         serve::DatagramServer,
     };
     use tally_node::Peer;
-    use tally_protocol::{
-        AccountId,
-        hpke::SealingSecret,
-        testing::{TestNetwork, opening_fields},
-    };
+    use tally_protocol::{hpke::SealingSecret, testing::TestNetwork};
 
     use super::*;
-    use crate::{
-        traces::Traces,
-        unseen::{self, UNSEEN_CALLS},
-    };
+    use crate::traces::Traces;
 
     struct Porch {
         door: Arc<Door>,
-        table: Unseen,
+        table: mpsc::UnboundedReceiver<Calls>,
         server: DatagramServer<Door, ()>,
         calls: u64,
     }
@@ -210,46 +203,16 @@ mod tests {
     #[tokio::test]
     async fn a_call_that_finds_the_queue_full_is_refused_and_the_table_makes_room_by_taking() {
         let mut it = Porch::new();
-        let reads = &it.door.lines[unseen::Kind::Read as usize];
-        let _others = reads.reserve(UNSEEN_CALLS - 1).unwrap();
+        let _others = (it.door.room.clone()).try_acquire_many_owned(UNSEEN_CALLS as u32 - 1);
         assert_eq!(it.ask(Call::TIP).await, None);
         let Some(ReplyBody::Refusal(refusal)) = it.ask(Call::TIP).await else {
             panic!("the second call was not refused");
         };
         assert_eq!(refusal.cause(), Cause::Overloaded);
-        assert_eq!(u128::from(refusal.retry_after_ms), SHED_PAUSE.as_millis());
-        assert_eq!(it.table.take().unwrap().len(), 1);
+        assert_eq!(u128::from(refusal.retry_after_ms), RETRY_PAUSE.as_millis());
+        assert_eq!(it.table.try_recv().unwrap().calls.len(), 1);
         assert!(it.table.is_empty());
         assert_eq!(it.ask(Call::TIP).await, None);
-        assert_eq!(it.table.take().unwrap().len(), 1);
-    }
-
-    #[tokio::test]
-    async fn payments_pass_the_reads_and_questions_that_came_before_them_and_starve_neither() {
-        let mut it = Porch::new();
-        let intent = opening_fields(AccountId([1; 32])).encode(&it.door.keyring.network());
-        let intent = intent.unwrap().bytes().clone();
-        let question = Call::Outcome {
-            intent: intent.clone(),
-            wait_ms: 0,
-        };
-        let payment = Call::Prove {
-            intent,
-            sealed_witness: vec![0; 100].into(),
-            ticket: Default::default(),
-            own_proof_ms: 0,
-            anchor_height: None,
-            patience_ms: 0,
-        };
-        for call in [Call::TIP, question, payment] {
-            for _ in 0..40 {
-                assert_eq!(it.ask(call.clone()).await, None);
-            }
-        }
-        (0..40).for_each(|_| drop(it.table.take()));
-        let has_left = |(line, left): (&Line, usize)| {
-            [0, 1].map(|more| line.reserve(UNSEEN_CALLS - left + more).is_some()) == [true, false]
-        };
-        assert!(it.door.lines.iter().zip([8, 36, 36]).all(has_left));
+        assert_eq!(it.table.try_recv().unwrap().calls.len(), 1);
     }
 }

@@ -12,15 +12,12 @@ use futures::FutureExt;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use tally_api::{
     datagram::{MAX_PACKET_BYTES, unix_time},
-    serve::{DatagramServer, Handler},
+    serve::{DatagramServer, Handler, SOCKET_BYTES},
 };
 use tokio::{io::Interest, net::UdpSocket, sync::mpsc, task::yield_now, time::sleep};
 
 use crate::{doors::Sharing, listener::socket_for, metrics, threads::Watcher};
 
-/// About a tenth of a second of requests at the most that one core can open. The kernel lowers it
-/// to `net.core.rmem_max`.
-const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// The kernel may join up to 64 of one sender's packets, and cuts off what does not fit.
 const JOINED_BYTES: usize = 64 * MAX_PACKET_BYTES;
 /// Far more packets than a turn opens, so that a flood waits where its age is known.
@@ -37,7 +34,7 @@ pub(crate) struct DatagramSocket {
 
 impl DatagramSocket {
     pub fn bind(address: SocketAddr, sharing: Sharing) -> Result<Self> {
-        Self::with_buffer(address, sharing, RECEIVE_BUFFER_BYTES)
+        Self::with_buffer(address, sharing, SOCKET_BYTES)
     }
 
     fn with_buffer(address: SocketAddr, sharing: Sharing, bytes: usize) -> Result<Self> {
@@ -74,7 +71,7 @@ impl DatagramSocket {
         let mut space = vec![0; BATCH_SIZE * JOINED_BYTES];
         let mut about = [RecvMeta::default(); BATCH_SIZE];
         let (mut has_unopened, mut head_starts) = (false, Vec::new());
-        let mut watcher = Watcher::default();
+        let (mut watcher, mut room, mut dropped) = (Watcher::default(), SOCKET_BYTES, 0);
         loop {
             if watcher.follow_task() {
                 let moved = self.socket.into_std().and_then(UdpSocket::from_std);
@@ -115,12 +112,35 @@ impl DatagramSocket {
                 }
                 count = (self.receive(&mut space, &mut about).now_or_never()).unwrap_or(0);
             }
-            server.handle_socket(unix_time(), count == BATCH_SIZE);
+            if room < SOCKET_BYTES {
+                dropped = self.dropped();
+            }
+            let wanted = server.handle_socket(unix_time(), count == BATCH_SIZE, dropped);
+            if std::mem::replace(&mut room, wanted) != wanted {
+                _ = self.state.set_recv_buffer_size((&self.socket).into(), room);
+            }
             has_unopened = server.end_turn(unix_time()) || count == BATCH_SIZE;
             if has_unopened {
                 yield_now().await;
             }
         }
+    }
+
+    /// How many packets the kernel has had no room for.
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "neither socket2 nor rustix wraps SO_MEMINFO")]
+    fn dropped(&self) -> usize {
+        let mut counts = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
+        let (socket, mut length) = (std::os::fd::AsRawFd::as_raw_fd(&self.socket), size_of_val(&counts) as _);
+        let value = counts.as_mut_ptr().cast();
+        // SAFETY: the system writes at most `length` bytes of `counts`.
+        unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, value, &raw mut length) };
+        counts[libc::SK_MEMINFO_DROPS as usize] as usize
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn dropped(&self) -> usize {
+        0
     }
 
     /// An error concerns one packet, such as a report that an earlier one could not be delivered.
@@ -161,6 +181,17 @@ async fn a_buffer_that_the_kernel_caps_is_logged_with_the_setting_to_change() {
     };
     assert_eq!(logged(cap), "");
     assert!(logged(cap + 1).contains(&format!("set net.core.rmem_max to {}", cap + 1)));
+}
+
+#[tokio::test]
+async fn packets_that_a_small_socket_drops_are_counted() {
+    let door = DatagramSocket::with_buffer(([127, 0, 0, 1], 0).into(), Sharing::First, 4096).unwrap();
+    let phone = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    assert_eq!(door.dropped(), 0);
+    for _ in 0..100 {
+        phone.send_to(&[1; 1000], door.socket.local_addr().unwrap()).unwrap();
+    }
+    assert!((80..100).contains(&door.dropped()));
 }
 
 #[tokio::test]

@@ -135,13 +135,18 @@ impl World {
             Node::Gateway(index),
         );
         let has_more = self.net.has_unread_datagrams(node);
+        let dropped = self.net.hardware.get(&node).map_or(0, |it| it.dropped);
         let it = self.datagrams(index);
         (it.read_in_turn, it.porch.lock().now) = (0, instant);
-        it.server.handle_socket(now, has_more);
+        let room = it.server.handle_socket(now, has_more, dropped);
         it.server.end_turn(now);
         let calls = std::mem::take(&mut it.porch.lock().calls);
         let opened = std::mem::take(&mut it.porch.lock().opened);
         self.net.spend(node, Kind::Datagram, OPENING * opened);
+        if let Some(it) = self.net.hardware.get_mut(&node) {
+            // Linux grants twice what it is asked for.
+            it.socket_bytes = 2 * room;
+        }
         for Incoming { request, responder } in calls {
             self.net.note(Node::Gateway(index), "calls by datagram");
             let client = Client::Datagram(responder.connection().0);

@@ -56,6 +56,8 @@ pub struct Hardware {
     /// Datagrams that it has been sent, and those of them or of its own that found no room.
     pub datagrams: usize,
     pub dropped: usize,
+    /// Its door may ask for less than its capacity has.
+    pub socket_bytes: usize,
     /// Those that its cores have made, and its door has yet to hear of.
     pub handshakes: usize,
 }
@@ -86,6 +88,7 @@ impl Network {
             sent_bytes: BTreeMap::new(),
             datagrams: 0,
             dropped: 0,
+            socket_bytes: usize::MAX,
             handshakes: 0,
         });
         it.capacity = capacity;
@@ -191,7 +194,7 @@ impl Network {
             Stage::Cores => (
                 cost.cpu.div_f64(capacity.cores),
                 cost.bytes + cost.packets * PACKET_RECORD_BYTES,
-                capacity.socket_bytes,
+                capacity.socket_bytes.min(it.socket_bytes),
             ),
             Stage::WayOut | Stage::WayIn => {
                 let by_packets = cost.packets as f64 / capacity.packets_a_second;

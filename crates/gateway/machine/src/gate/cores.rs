@@ -104,6 +104,6 @@ impl Cores {
         };
         self.capacity = self.capacity.max(least);
         let cut = 1.0 - wait.saturating_sub(long_wait).as_secs_f64() / super::tune("CDRAIN", DRAINS_IN);
-        Some((self.capacity * cut.max(DEEPEST_CUT)).max(least))
+        Some((self.capacity * cut.max(super::tune("CCUT", DEEPEST_CUT))).max(least))
     }
 }

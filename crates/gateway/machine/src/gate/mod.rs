@@ -180,6 +180,10 @@ impl Gate {
         self.0.lock().jobs.is_some()
     }
 
+    pub(crate) fn least_jobs(&self) -> f64 {
+        LEAST_JOBS / self.0.lock().scale
+    }
+
     pub(crate) fn sheds_jobs(&self, now: Instant) -> bool {
         (self.0.lock().shed_a_job_at).is_some_and(|at| now < at + READING_LIFE)
     }

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_timing::{HICCUP, STALL};
+use tally_timing::{HICCUP, PROOF, STALL};
 
 use super::JobId;
 use crate::{
@@ -19,11 +19,11 @@ use crate::{
     limits::{PROVED_QUEUE, SILENCE},
 };
 
-/// What the way to the provers may take and hold no queue. So may a batch's way to its receipts, beyond a
-/// block's interval and the replicas' distances.
-const USUAL_WAY: Duration = Duration::from_millis(150);
-/// The queue that is kept in an overload. A payment then still takes under a second.
-const QUEUE: Duration = HICCUP.saturating_mul(3);
+/// What the way to the provers may take and hold no queue. A batch's way to its receipts may take twice
+/// that, beyond a block's interval and the replicas' distances.
+const USUAL_WAY: Duration = Duration::from_millis(50);
+/// The queue that is kept while payments are refused. A payment then still takes under a second.
+const QUEUE: Duration = HICCUP.saturating_mul(4);
 /// The gate closes when the queue has been longer in so many ticks running.
 const STANDING_TICKS: usize = 4;
 /// So many jobs are no queue, however slowly they leave.
@@ -67,6 +67,8 @@ pub(crate) struct Admission {
     coming: f64,
     leaving: f64,
     most_leaving: f64,
+    /// The same for the narrowest stage, while it has work.
+    capacity: f64,
     /// In this tick: when it began, the jobs that came, and the fewest that waited for a batch.
     began: Instant,
     came: usize,
@@ -84,7 +86,9 @@ pub(crate) struct Admission {
     shut_since: Option<Instant>,
     /// Ticks in a row with next to no queue.
     idle_ticks: u32,
+    /// The gate tells these: whether it refuses new payments, and what it lets in whatever the rate.
     pub sheds_payments: bool,
+    pub least_rate: f64,
     /// What to let in, and whether the queue is too long.
     pub rate: Option<(f64, bool)>,
 }
@@ -99,6 +103,7 @@ impl Admission {
             coming: 0.0,
             leaving: 0.0,
             most_leaving: 0.0,
+            capacity: 0.0,
             began: now,
             came: 0,
             least_waiting: 0,
@@ -111,6 +116,7 @@ impl Admission {
             shut_since: None,
             idle_ticks: 0,
             sheds_payments: false,
+            least_rate: 0.0,
             rate: None,
         }
     }
@@ -188,8 +194,8 @@ impl Admission {
             false => allowed.mul_f64(crate::gate::tune("WANT", 0.1)),
         };
         let factor = 1.0 + (wanted.as_secs_f64() - self.queue.as_secs_f64()) / crate::gate::tune("DRAIN", DRAINS_IN);
-        let mut rate = self.most_leaving * factor.max(crate::gate::tune("CUT", DEEPEST_CUT));
-        self.idle_ticks = (self.idle_ticks + 1) * u32::from(self.queue < QUEUE / 6);
+        let mut rate = self.capacity * factor.max(crate::gate::tune("CUT", DEEPEST_CUT));
+        self.idle_ticks = (self.idle_ticks + 1) * u32::from(self.queue < QUEUE / 8);
         if let Some((before, _)) = self.rate.filter(|_| self.idle_ticks > 0) {
             let rise = (crate::gate::tune("JRISE", REOPENING) * f64::from(self.idle_ticks)).min(0.1);
             let is_used = self.coming > before / 2.0;
@@ -197,14 +203,14 @@ impl Admission {
         }
         self.rate = Some((rate, self.queue > allowed));
 
-        let is_shut = self.queue > allowed && load.proving + jobs <= 8 * FEW;
+        let is_shut = self.queue > wanted && (factor <= DEEPEST_CUT || rate <= self.least_rate);
         self.shut_since = is_shut.then(|| self.shut_since.unwrap_or(now));
         if self.shut_since.is_some_and(|at| now > at + 2 * queue) {
             self.distance = queue;
         }
     }
 
-    pub fn trace(&self) -> String { format!("come {:.0} leave {:.0} best {:.0} q {:?} pool {:?} dist {:?} rate {:.0?}", self.coming, self.leaving, self.most_leaving, self.queue.as_millis(), self.pool_delay.as_millis(), self.distance.as_millis(), self.rate) } // TRACE
+    pub fn trace(&self) -> String { format!("come {:.0} leave {:.0} best {:.0} q {:?} pool {:?} dist {:?} rate {:.0?}", self.coming, self.leaving, self.capacity, self.queue.as_millis(), self.pool_delay.as_millis(), self.distance.as_millis(), self.rate) } // TRACE
     fn last_completed(&self) -> (Instant, usize) {
         *self.completed.back().expect("the last is kept")
     }
@@ -222,18 +228,27 @@ impl Admission {
             self.leaving = (total - before) as f64 / (now - since).max(RATE_SPAN).as_secs_f64();
         }
         self.most_leaving = self.leaving.max(self.most_leaving * FADING);
+        // Only a stage that has a queue shows all that it can do.
+        if self.queue >= QUEUE / 8 || self.leaving > self.capacity || self.rate.is_none() {
+            self.capacity += crate::gate::tune("CAPW", 0.15) * (self.leaving - self.capacity);
+        }
     }
 
     /// The jobs that are late, and how long they will take.
     fn measure_queue(&mut self, now: Instant, load: &Load) -> (usize, Duration) {
         let waiting = std::mem::replace(&mut self.least_waiting, load.waiting).min(load.waiting);
-        let usual = USUAL_WAY + load.block_interval + self.distance_to_log;
+        let usual = 2 * USUAL_WAY + load.block_interval + self.distance_to_log;
         let late = self.batches.iter().take_while(|it| now > it.sent + usual);
         let jobs = waiting + late.map(|it| it.weight).sum::<usize>();
         let oldest = self.batches.front().map_or(now, |it| it.sent);
         let at_ledger = Duration::from_secs_f64(jobs as f64 / self.leaving.max(FEW as f64))
             .max((now - oldest).saturating_sub(usual));
-        let to_pool = self.pool_delay.saturating_sub(USUAL_WAY);
+        let mut to_pool = self.pool_delay.saturating_sub(USUAL_WAY);
+        if self.rate.is_some() && crate::gate::tune("LITTLE", 1.0) > 0.0 {
+            // A ping shows the queue as it was a whole wait ago. The jobs under way show it as it is.
+            let in_pool = Duration::from_secs_f64(load.proving as f64 / self.capacity.max(1.0));
+            to_pool = in_pool.saturating_sub(PROOF + USUAL_WAY).min(2 * to_pool);
+        }
         let proving = load.proving * usize::from(!to_pool.is_zero());
         (jobs + proving, at_ledger + to_pool)
     }

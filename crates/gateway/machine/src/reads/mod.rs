@@ -27,7 +27,7 @@ use self::{
 use crate::{
     Client, FIRST_MIRROR,
     limits::{
-        CLIENT_READ_WINDOW, LONGEST_READ_WAIT, LONGEST_STORE_WAIT, NOTES_GUESS, PAGE_GUESS,
+        CLIENT_READ_WINDOW, LEAST_READ_WINDOW, LONGEST_READ_WAIT, LONGEST_STORE_WAIT, NOTES_GUESS, PAGE_GUESS,
         QUEUED_READ_BYTES, READ_WINDOW, READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
     },
     replicas::Replicas,
@@ -307,7 +307,7 @@ impl<P> Reads<P> {
             && key.1 != Line::Store
         {
             // Another replica, or the wallet's next try, would only bring the same load again.
-            (queue.window).refused(sent_at, self.stalls.ticks(), queue.with_replicas);
+            self.narrow(key.1, sent_at);
             self.waiting.push(id);
             return None;
         }
@@ -327,6 +327,21 @@ impl<P> Reads<P> {
             reader.reply_bytes = Some(reply.encoded_len().max(fading));
         }
         self.remove(id)
+    }
+
+    /// A replica had no room for a read of that line. Payers give way only once nobody else can.
+    fn narrow(&mut self, line: Line, sent_at: u32) {
+        let can_give_way = |it: &Line| {
+            !it.is_payers() && self.queues[*it as usize].with_replicas > LEAST_READ_WINDOW
+        };
+        let mut lines = Vec::from_iter(Line::ALL.into_iter().filter(can_give_way));
+        if lines.is_empty() || !line.is_payers() {
+            lines = vec![line];
+        }
+        for line in lines {
+            let queue = &mut self.queues[line as usize];
+            (queue.window).refused(sent_at, self.stalls.ticks(), queue.with_replicas);
+        }
     }
 
     fn end_try(&mut self, id: Key, server: usize) {

@@ -54,6 +54,11 @@ impl Line {
     ];
     pub const KEPT: [Self; 3] = [Self::KeptPayers, Self::KeptSmall, Self::KeptPaged];
 
+    /// A payment's outcome hangs on its reads.
+    pub fn is_payers(self) -> bool {
+        matches!(self, Self::Outcomes | Self::PayersPages | Self::Payments | Self::KeptPayers)
+    }
+
     /// The lines whose reads count against its window.
     pub fn sharers(&self) -> &[Self] {
         match self {
@@ -85,7 +90,7 @@ pub(super) struct Pace {
     resumed: Option<Instant>,
     /// The last block before it, while no replica has a later one. That block shows no payer anything.
     stalled_at: Option<u64>,
-    /// New calls are waiting in the lanes, and only payers' kept reads are more urgent.
+    /// The gate is closed, and only payers' kept reads are more urgent.
     pub calls_wait: bool,
 }
 

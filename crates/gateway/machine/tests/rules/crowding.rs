@@ -108,6 +108,24 @@ fn reads_that_flee_from_the_mirrors_leave_the_log_its_room() {
 }
 
 #[test]
+fn payers_reads_keep_their_pace_beside_a_flood_that_the_replicas_refuse() {
+    let (mut world, mut load) = (on_a_link(1_000_000), Load::default());
+    // A full pool makes them payers whose reads matter.
+    world.pool.wait = Duration::from_secs(30);
+    load.offer(&mut world, [0, 6000], 3000);
+    let payments = Vec::from_iter((0..2000).map(|it| world.first(it)));
+    payments.iter().for_each(|it| _ = world.prove(it));
+    let mut payers = Vec::new();
+    for some in payments.chunks(5) {
+        payers.extend(some.iter().map(|it| world.call(Call::Account(it.account()))));
+        load.offer(&mut world, [0, 6000], 10);
+    }
+    load.offer(&mut world, [0, 6000], 1500);
+    assert!(world.reads_refused > 0 && load.readers.iter().any(Phone::waits));
+    assert!(payers.iter().all(|it| !it.waits() && it.reply().is_ok()));
+}
+
+#[test]
 fn a_long_way_that_holds_up_no_payment_narrows_no_window() {
     let (mut world, mut load) = (World::new(), Load::default());
     world.others_delay_ms = None;

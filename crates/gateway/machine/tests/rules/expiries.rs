@@ -3,14 +3,11 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
-use tally_gateway_machine::{Client, Lane, limits::LONGEST_READ_WAIT};
+use tally_gateway_machine::{Client, Queue, limits::LONGEST_READ_WAIT};
 use tally_protocol::AccountId;
 use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
 
-use crate::{
-    lanes::paying,
-    world::{GOOD_WITNESS, MS, Phone, World},
-};
+use crate::world::{GOOD_WITNESS, MS, Phone, World};
 
 const STEP_MS: u64 = 50;
 /// One gateway of two at the evening peak: 5,000 taps a second, and three other reads for each.
@@ -72,8 +69,6 @@ impl Crowd {
 
     fn step(&mut self, world: &mut World) {
         let (now_ms, bystander) = (world.clock_ms(), world.first(u32::MAX).account());
-        let work = Duration::from_millis(STEP_MS).div_duration_f64(world.read_time);
-        world.gateway.allow_work(work as usize);
         for payer in &mut self.payers {
             if payer.call.is_none() && payer.ask_at_ms <= now_ms {
                 (world.client, payer.ask_at_ms) = (client_of(payer.number), now_ms);
@@ -207,12 +202,19 @@ fn a_payer_who_asks_just_after_an_outage_is_not_shed_with_the_other_reads() {
     world.prove(&world.first(1));
     set_ledger_up(&mut world, true);
     world.run(1000);
-    world.gateway.allow_work(0);
-    let [payer, other] = [1, 2].map(|it| world.call(Call::Account(world.first(it).account())));
-    world.run(1500);
-    world.gateway.allow_work(1);
+    starve(&mut world, 1000);
+    let others = read(&mut world, 2, 1000);
+    let payer = read(&mut world, 1, 1);
     world.run(10);
-    assert!(payer.reply().is_ok() && other.cause() == Cause::Overloaded);
+    assert!(payer[0].reply().is_ok() && others[999].cause() == Cause::Overloaded);
+}
+
+/// Work waits for the gateway's cores, and its gate closes.
+fn starve(world: &mut World, ms: u64) {
+    for _ in 0..ms / STEP_MS {
+        world.gateway.gate().waited(Queue::Table, 200 * MS);
+        world.run(STEP_MS);
+    }
 }
 
 #[test]
@@ -265,68 +267,25 @@ fn read(world: &mut World, account: u32, count: usize) -> Vec<Phone> {
 }
 
 #[test]
-fn the_rush_after_an_outage_waits_for_its_reads_and_is_told_to_defer_however_late_it_is_served() {
-    let (mut world, _) = clearing();
-    world.run(4000);
-    world.gateway.allow_work(0);
-    let readers = read(&mut world, 3, 10);
-    world.run(7000);
-    assert!(readers.iter().all(Phone::waits));
-    world.gateway.allow_work(usize::MAX);
-    world.run(100);
-    assert!(
-        readers
-            .iter()
-            .all(|it| !it.reply().unwrap().defer.is_zero())
-    );
-    world.run(2000);
-    let later = read(&mut world, 3, 1);
-    world.run(100);
-    assert!(later[0].reply().unwrap().defer.is_zero());
-}
-
-#[test]
-fn an_overload_that_began_with_an_outage_is_in_the_end_shed_like_any_other() {
-    let (mut world, _) = clearing();
-    world.gateway.allow_work(0);
-    for second in 0..30 {
+fn wallets_are_told_to_defer_for_as_long_as_the_gate_is_closed_but_not_for_ever() {
+    for (closed_ms, defers) in [(0, false), (11_000, true), (25_000, false)] {
+        let (mut world, _) = clearing();
+        starve(&mut world, closed_ms);
+        world.run(11_000_u64.saturating_sub(closed_ms));
         let reader = read(&mut world, 3, 1);
-        world.run(1000);
-        assert!(second != 22 || reader[0].waits());
-        assert!(second < 25 || world.figures().lanes[Lane::Reads as usize].waiting <= 1);
+        world.run(100);
+        assert_eq!(!reader[0].reply().unwrap().defer.is_zero(), defers);
     }
 }
 
 #[test]
-fn after_an_outage_outcomes_get_most_of_a_full_gateway_and_no_lane_starves() {
-    let (mut world, _) = clearing();
-    world.gateway.allow_work(0);
-    let served = |world: &World| world.figures().lanes.map(|it| it.served);
-    let before = served(&world);
-    read(&mut world, 1, 1000);
-    read(&mut world, 3, 1000);
-    (10..200).for_each(|account| _ = world.prove(&paying(&world, &world.first(account))));
-    // Their rows come first.
-    world.run(50);
-    world.gateway.allow_work(1000);
-    world.run(1);
-    let [outcomes, payments, reads] = [Lane::Outcomes, Lane::Payments, Lane::Reads]
-        .map(|it| served(&world)[it as usize] - before[it as usize]);
-    assert!(
-        outcomes >= 600 && payments >= 30 && reads >= 30,
-        "{outcomes}, {payments}, {reads}"
-    );
-}
-
-#[test]
-fn bystanders_kept_reads_make_way_while_new_calls_wait() {
-    let [hurried, at_leisure] = [usize::MAX, 0].map(|work| {
+fn bystanders_kept_reads_make_way_while_the_gate_is_closed() {
+    let [hurried, at_leisure] = [0, 2000].map(|closed_ms| {
         let (mut world, kept) = clearing();
-        world.gateway.allow_work(work);
-        read(&mut world, 3, 1);
-        world.run(2000);
+        starve(&mut world, closed_ms);
+        world.run(2000 - closed_ms);
         let answered = kept.iter().filter(|it| !it.waits()).count();
-        world.run(4000);
+        world.run(5000);
         assert!(kept.iter().all(|it| it.reply().is_ok()));
         answered
     });
@@ -360,15 +319,10 @@ fn a_wallet_whose_payment_committed_as_it_gave_up_finds_it_ahead_of_the_crowds_p
         block: world.ledger.height(),
         from_nonce: 1,
     };
-    // One crowd waits for the replicas, and the other in its lane.
-    let crowds = [usize::MAX, 0].map(|work| {
-        world.gateway.allow_work(work);
-        Vec::from_iter((0..1000).map(|_| world.call(history(&world, 3))))
-    });
+    let crowd = Vec::from_iter((0..1000).map(|_| world.call(history(&world, 3))));
     let payer = world.call(history(&world, 1));
-    world.gateway.allow_work(10);
     world.run(200);
-    assert!(payer.reply().is_ok() && crowds.iter().all(|it| it[500].waits()));
+    assert!(payer.reply().is_ok() && crowd[500].waits());
 }
 
 #[test]

@@ -1,23 +1,27 @@
-//! A gateway that is short of cores, and so may begin only so much work in each step.
+//! A gateway that is short of cores: the calls that its gate lets in queue for them.
 
 use std::{ops::RangeFrom, time::Duration};
 
 use tally_api::{Call, Cause};
-use tally_gateway_machine::{Client, Lane};
-use tally_protocol::{Intent, Output, Tag};
+use tally_gateway_machine::{Client, Kind, Queue};
+use tally_protocol::{Hash, Intent, Output, Tag};
 
-use crate::world::{Phone, ROW_MS, World};
+use crate::world::{MS, Phone, World};
 
 const STEP_MS: u64 = 10;
-/// The work of this many transactions, or of eight times as many reads.
+/// The cores carry this many transactions, or three times as many reads.
 const JOBS_A_STEP: usize = 10;
 
 struct Narrow {
     world: World,
     accounts: RangeFrom<u32>,
+    /// In small reads: the work that was let in so far, and what is left of it.
+    work: u64,
+    queue: u64,
+    longest_wait: Duration,
 }
 
-pub fn paying(world: &World, intent: &Intent) -> Intent {
+fn paying(world: &World, intent: &Intent) -> Intent {
     world.changed(intent, |it| {
         it.outputs = vec![Output {
             commitment: it.new_commitment,
@@ -36,15 +40,23 @@ fn refused(phones: &[Phone]) -> usize {
 
 impl Narrow {
     fn new() -> Self {
-        let mut world = World::new();
-        world.gateway.allow_work(0);
         Self {
-            world,
+            world: World::new(),
             accounts: 1..,
+            work: 0,
+            queue: 0,
+            longest_wait: Duration::ZERO,
         }
     }
 
-    /// It pays nobody, and so takes the claims' lane.
+    /// Payments at four times the limit, for so long.
+    fn overloaded(ms: u64) -> Self {
+        let mut it = Self::new();
+        (0..ms / STEP_MS).for_each(|_| _ = it.flood());
+        it
+    }
+
+    /// It pays nobody.
     fn claim(&mut self) -> Intent {
         self.world.first(self.accounts.next().unwrap())
     }
@@ -66,12 +78,101 @@ impl Narrow {
             .collect()
     }
 
-    fn step(&mut self) {
-        self.world.run(ROW_MS);
-        self.world.gateway.allow_work(8 * JOBS_A_STEP);
-        self.world.run(STEP_MS - ROW_MS);
-        self.world.gateway.allow_work(0);
+    fn flood(&mut self) -> Vec<Phone> {
+        let phones = self.send(4 * JOBS_A_STEP, Self::payment);
+        self.step();
+        phones
     }
+
+    /// A payment that is refused, with its call.
+    fn refused_payment(&mut self) -> (Intent, Phone) {
+        let mut tries = std::iter::repeat_with(|| {
+            let payment = self.payment();
+            (payment.clone(), self.world.prove(&payment))
+        });
+        tries.find(|it| !it.1.waits()).unwrap()
+    }
+
+    fn served(&self, kind: Kind) -> u64 {
+        self.world.figures().calls[kind as usize].served
+    }
+
+    fn calls(&self, kind: Kind) -> u64 {
+        self.served(kind) + self.world.figures().calls[kind as usize].shed
+    }
+
+    fn step(&mut self) {
+        let weight = |kind| match kind {
+            Kind::Payments | Kind::Retries | Kind::Claims => 3,
+            Kind::Bulk => 230,
+            _ => 1,
+        };
+        let work = Kind::ALL.map(|it| weight(it) * self.served(it)).iter().sum();
+        let (came, carried) = (work - std::mem::replace(&mut self.work, work), 3 * JOBS_A_STEP as u64);
+        self.queue = (self.queue + came).saturating_sub(carried);
+        let wait = MS * (self.queue * STEP_MS / carried) as u32;
+        self.longest_wait = self.longest_wait.max(wait);
+        self.world.gateway.gate().waited(Queue::Table, wait);
+        self.world.run(STEP_MS);
+    }
+
+    /// Long enough for the gate to have closed, and the queue from before to have gone.
+    fn settle(&mut self, mut load: impl FnMut(&mut Self)) {
+        for _ in 0..1200 {
+            load(self);
+            self.step();
+        }
+        self.longest_wait = Duration::ZERO;
+    }
+}
+
+#[test]
+fn at_four_times_the_limit_the_cores_stay_busy_and_their_queue_short() {
+    let mut it = Narrow::overloaded(12_000);
+    let before = it.served(Kind::Payments);
+    it.longest_wait = Duration::ZERO;
+    (0..500).for_each(|_| _ = it.flood());
+    let served = it.served(Kind::Payments) - before;
+    assert!(served >= 4500, "{served} of 5,000");
+    assert!(it.longest_wait < 300 * MS, "{:?}", it.longest_wait);
+}
+
+#[test]
+fn a_sudden_rise_that_fits_a_burst_and_a_host_that_stutters_refuse_nothing() {
+    let (mut it, mut phones) = (Narrow::new(), Vec::new());
+    for step in 0..900 {
+        let count = match step {
+            ..300 => usize::from(step % 20 == 0),
+            600 => 30 * JOBS_A_STEP,
+            601..700 => 0,
+            _ => JOBS_A_STEP,
+        };
+        phones.extend(it.send(count, Narrow::payment));
+        if step % 9 == 0 {
+            it.world.gateway.gate().waited(Queue::Table, 80 * MS);
+        }
+        it.step();
+    }
+    assert_eq!(refused(&phones), 0);
+}
+
+#[test]
+fn a_refusal_starts_no_watch_and_makes_no_work_for_a_replica_or_the_pool() {
+    let mut it = Narrow::overloaded(3000);
+    let (watched, reads) = (it.world.figures().accounts, it.world.reads());
+    let (served, jobs) = (it.served(Kind::Payments), it.world.pool.jobs_sent);
+    let phones = it.send(5000, Narrow::payment);
+    it.world.run(50);
+    let let_in = (it.served(Kind::Payments) - served) as usize;
+    assert!(refused(&phones) > 4900 && refused(&phones) + let_in == 5000);
+    assert_eq!(it.world.figures().accounts, watched + let_in);
+    assert!(it.world.reads() == reads && it.world.pool.jobs_sent <= jobs + let_in);
+
+    let (payment, _) = it.refused_payment();
+    let watched = it.world.figures().accounts;
+    let asker = it.world.await_outcome(&payment, 0);
+    it.world.run(50);
+    assert!(asker.is_pending() && it.world.figures().accounts <= watched);
 }
 
 #[test]
@@ -80,157 +181,142 @@ fn a_flood_of_reads_and_resends_on_their_own_connection_delays_no_payment() {
     let (paid, mut reads) = (it.payment(), Vec::new());
     it.world.commit_elsewhere(&paid);
     it.world.run(200);
-    for _ in 0..300 {
-        reads.extend(it.read(100));
-        (0..100).for_each(|_| _ = it.world.prove(&paid));
-        let payments = [(); 6].map(|()| it.payment());
-        payments
-            .iter()
-            .for_each(|intent| _ = it.world.prove(intent));
+    for _ in 0..600 {
+        reads.extend(it.read(50));
+        (0..50).for_each(|_| _ = it.world.prove(&paid));
+        let payments = it.send(1, Narrow::payment);
         it.step();
-        assert!(payments.iter().all(|intent| it.world.gateway.keeps(intent)));
+        assert_eq!(refused(&payments), 0);
     }
     let answered = reads.iter().filter(|it| !it.waits() && it.reply().is_ok());
-    assert!(answered.count() >= 300 * 15 && refused(&reads) > reads.len() / 2);
+    assert!(answered.count() >= 600 * 3 && refused(&reads) > reads.len() / 2);
 }
 
 #[test]
-fn claims_keep_an_eighth_of_the_jobs_and_one_that_a_payment_waits_for_is_not_shed() {
-    let mut it = Narrow::new();
-    let (below, mut claims, mut payer) = (it.claim(), Vec::new(), None);
-    let payment = paying(&it.world, &it.world.child(&below));
+fn a_cold_phone_and_a_modest_connection_get_in_beside_a_back_end_that_floods() {
+    let mut it = Narrow::overloaded(12_000);
     for step in 0..300 {
-        it.send(7, Narrow::payment);
-        claims.extend(it.send(40, Narrow::claim));
-        if step == 200 {
-            it.world.prove(&below);
-            payer = Some(it.world.prove(&payment));
-        }
-        it.step();
+        it.world.client = [Client::Datagram(step), Client::Connection(2)][step as usize % 2];
+        assert_eq!(refused(&it.send(1, Narrow::payment)), 0);
+        it.world.client = Client::Connection(1);
+        it.flood();
     }
-    it.world.receipt(&payer.unwrap(), &payment);
-    assert!(refused(&claims) > claims.len() / 2);
-
-    let served = |it: &Narrow| it.world.figures().lanes.map(|lane| lane.served);
-    let [_, payments, _, claims, _] = served(&it);
-    for _ in 0..100 {
-        it.send(20, Narrow::payment);
-        it.send(20, Narrow::claim);
-        it.step();
-    }
-    assert_eq!(served(&it)[1..4], [payments + 875, 0, claims + 125]);
 }
 
 #[test]
-fn the_claims_that_an_overload_leaves_behind_shed_no_read() {
-    let (mut it, mut reads) = (Narrow::new(), Vec::new());
-    for _ in 0..200 {
-        it.send(3, Narrow::payment);
-        it.send(20, Narrow::claim);
-        reads.extend(it.read(12));
-        it.step();
-    }
-    assert!(it.world.figures().is_shedding && refused(&reads) == 0);
+fn claims_keep_their_share_and_a_cancel_and_one_that_a_payment_waits_for_go_as_payments() {
+    let mut it = Narrow::new();
+    let load = |it: &mut Narrow| _ = [Narrow::payment, Narrow::claim].map(|kind| it.send(15, kind));
+    it.settle(load);
+    let before = [Kind::Payments, Kind::Claims].map(|kind| it.served(kind));
+    it.settle(load);
+    let payments = it.served(Kind::Payments) - before[0];
+    let claims = it.served(Kind::Claims) - before[1];
+    assert!(payments > 10_000 && (18..=22).contains(&(payments / claims)), "{payments}, {claims}");
+
+    let (below, claims) = (it.claim(), it.calls(Kind::Claims));
+    let payment = paying(&it.world, &it.world.child(&below));
+    it.world.client = Client::Connection(2);
+    let [payer, _] = [&payment, &below].map(|intent| it.world.prove(intent));
+    let cancelled = it.payment();
+    it.world.prove(&cancelled);
+    it.world.prove(&it.world.changed(&cancelled, |it| it.outputs.clear()));
+    assert_eq!(it.calls(Kind::Claims), claims);
+    it.world.run(1000);
+    it.world.receipt(&payer, &payment);
 }
 
 #[test]
-fn callers_who_ignore_every_hint_delay_no_new_payment_a_second_after_the_load_has_fallen() {
-    let (mut it, mut open) = (Narrow::new(), Vec::<(Phone, Intent)>::new());
-    for step in 0..550 {
-        let taps = Vec::from_iter((0..if step < 400 { 20 } else { 4 }).map(|_| it.payment()));
-        open.retain(|(phone, _)| phone.waits() || phone.reply().is_err());
-        for (phone, intent) in open.iter_mut().filter(|it| !it.0.waits()) {
-            *phone = it.world.prove(intent);
-        }
-        open.extend(taps.iter().map(|tap| (it.world.prove(tap), tap.clone())));
+fn the_claims_that_an_overload_leaves_behind_refuse_no_read_and_no_payment() {
+    let mut it = Narrow::new();
+    it.settle(|it| _ = it.send(20, Narrow::claim));
+    for _ in 0..300 {
+        it.send(20, Narrow::claim);
+        let phones = [it.send(3, Narrow::payment), it.read(6)].concat();
         it.step();
-        assert!(step < 500 || taps.iter().all(|tap| it.world.gateway.keeps(tap)));
+        assert_eq!(refused(&phones), 0);
     }
     assert!(it.world.figures().is_shedding);
-    assert_eq!(it.world.pool.jobs_sent, 550 * JOBS_A_STEP);
 }
 
 #[test]
-fn a_shed_datagram_is_not_sent_to_a_session_and_a_proved_one_not_to_the_pool() {
+fn a_payroll_refuses_no_small_payment() {
     let mut it = Narrow::new();
+    let output = Output {
+        commitment: Hash([1; 32]),
+        tag: Tag([0; 8]),
+        sealed: vec![0; 180],
+    };
+    for step in 0..600 {
+        if step % 4 == 0 {
+            let payroll = it.claim();
+            it.world.prove(&(it.world).changed(&payroll, |it| it.outputs = vec![output.clone(); 1024]));
+        }
+        assert_eq!(refused(&it.send(2, Narrow::payment)), 0);
+        it.step();
+    }
+    assert!((40..110).contains(&it.served(Kind::Bulk)), "{}", it.served(Kind::Bulk));
+}
+
+#[test]
+fn callers_who_ignore_every_pause_refuse_no_new_payment_a_second_after_the_load_has_fallen() {
+    let (mut it, mut open) = (Narrow::new(), Vec::<Intent>::new());
+    for step in 0..650 {
+        let taps = Vec::from_iter((0..if step < 500 { 15 } else { 4 }).map(|_| it.payment()));
+        open.retain(|intent| !it.world.prove(intent).waits());
+        let waiting = open.len();
+        open.extend(taps.into_iter().filter(|tap| !it.world.prove(tap).waits()));
+        assert!(step < 600 || open.len() == waiting);
+        it.step();
+    }
+    assert!(it.world.figures().is_shedding && it.served(Kind::Retries) > 500);
+}
+
+#[test]
+fn a_pause_follows_the_overload() {
+    let longest_after = |ms| {
+        let phones = Narrow::overloaded(ms).flood();
+        let refusals = phones.iter().filter(|it| !it.waits());
+        refusals.map(|it| it.reply().unwrap_err().retry_after()).max().unwrap()
+    };
+    let [short, long] = [800, 12_000].map(longest_after);
+    assert!(short < 2000 * MS && (25_000 * MS..=30_000 * MS).contains(&long), "{short:?}, {long:?}");
+}
+
+#[test]
+fn a_refused_datagram_is_not_sent_to_a_session_and_a_proved_one_not_to_the_pool() {
+    let mut it = Narrow::overloaded(2000);
     it.world.client = Client::Datagram(7);
-    let mut phones = Vec::new();
-    for _ in 0..150 {
-        phones.extend([it.send(1, Narrow::payment), it.read(1)].concat());
-        it.world.run(100);
+    let phones = [it.refused_payment().1, it.read(1000).pop().unwrap()];
+    for refusal in phones.iter().map(|it| it.reply().unwrap_err()) {
+        assert_eq!((refusal.cause(), refusal.is_queued), (Cause::PoolFull, false));
     }
     let own = it.payment();
-    let submitter = it.world.submit(&own);
-    it.world.run(500);
-    for refusal in phones.iter().map(|it| it.reply().unwrap_err()) {
-        assert_eq!(
-            (refusal.cause(), refusal.is_queued),
-            (Cause::PoolFull, false)
-        );
-        assert!(refusal.retry_after() <= Duration::from_secs(3));
-    }
-    assert_eq!(submitter.cause(), Cause::Overloaded);
+    assert_eq!(it.world.submit(&own).cause(), Cause::Overloaded);
 }
 
 #[test]
-fn a_wallet_whose_payment_was_shed_reads_its_account_ahead_of_a_flood() {
-    let mut it = Narrow::new();
-    let payment = it.payment();
-    let payer = it.world.prove(&payment);
-    it.world.run(1100);
-    assert_eq!(payer.cause(), Cause::Overloaded);
-    it.read(1000);
+fn a_wallet_whose_payment_was_refused_reads_its_account_ahead_of_a_flood() {
+    let mut it = Narrow::overloaded(2000);
+    let (payment, _) = it.refused_payment();
+    assert!(refused(&it.read(1000)) > 900);
     let reader = it.world.call(Call::Account(payment.account()));
     it.step();
     assert!(reader.reply().is_ok());
 }
 
 #[test]
-fn the_doors_refuse_most_of_a_flood_and_no_read_of_a_payer_or_of_a_modest_connection() {
-    const FLOODER: Client = Client::Connection(71);
-    let mut it = Narrow::new();
-    let (gate, payment, other) = (it.world.gateway.gate(), it.payment(), it.claim().account());
-    it.world.prove(&payment);
-    it.world.run(1100);
-    let read = |it: &mut Narrow, client, account| {
-        it.world.client = client;
-        let refusal = gate.refusal_for(client, &Call::Account(account));
-        (refusal.is_none()).then(|| it.world.call(Call::Account(account)))
-    };
-    let (mut spared, mut let_in) = (Vec::new(), [0; 7]);
-    for step in 0..700 {
-        for _ in 0..if step < 400 { 1000 } else { 60 } {
-            let_in[step / 100] += usize::from(read(&mut it, FLOODER, other).is_some());
-        }
-        spared.push(read(&mut it, FLOODER, payment.account()).unwrap());
-        spared.extend((0..10).map(|_| read(&mut it, Client::Connection(72), other).unwrap()));
-        it.step();
-    }
-    // The lane has room for 6,900 of the flooder's in a second.
-    assert!(
-        (6900..10_000).contains(&let_in[3]) && let_in[6] == 6000,
-        "{let_in:?}"
-    );
-    it.world.run(100);
-    assert!(spared.iter().all(|it| it.reply().is_ok()));
-}
-
-#[test]
-fn a_shed_payment_that_is_built_anew_is_still_a_retry_and_its_payers_next_one_is_not() {
-    let mut it = Narrow::new();
-    let shed = it.payment();
-    let phone = it.world.prove(&shed);
-    it.world.run(1200);
-    assert_eq!(phone.cause(), Cause::Overloaded);
+fn a_refused_payment_that_is_built_anew_is_still_a_retry_and_its_payers_next_one_is_not() {
+    let mut it = Narrow::overloaded(2000);
+    let (shed, _) = it.refused_payment();
     let rebuilt = it.world.changed(&shed, |it| {
         it.deadline -= 1;
         it.outputs[0].commitment = it.old_commitment;
     });
     let to_another = (it.world).changed(&rebuilt, |it| it.outputs[0].tag = Tag([1; 8]));
-    let mut waiting_after = |intent| {
+    let mut retries_after = |intent| {
         it.world.prove(intent);
-        [Lane::Payments, Lane::Retries].map(|lane| it.world.figures().lanes[lane as usize].waiting)
+        it.calls(Kind::Retries)
     };
-    assert_eq!(waiting_after(&rebuilt), [0, 1]);
-    assert_eq!(waiting_after(&to_another), [1, 1]);
+    assert_eq!([&rebuilt, &to_another].map(&mut retries_after), [1, 1]);
 }

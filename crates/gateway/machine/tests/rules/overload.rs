@@ -231,13 +231,13 @@ fn a_job_that_was_accepted_commits_through_an_overload() {
 }
 
 #[test]
-fn the_questions_of_those_who_were_shed_cost_few_reads_and_a_committed_one_is_answered() {
+fn the_questions_of_those_who_were_shed_start_no_watch_and_a_committed_one_is_answered() {
     let mut world = World::new();
     world.pool.link_time = MS / 2;
     let paid = world.first(1);
     world.commit_elsewhere(&paid);
     assert!(refused(&offer(&mut world, 4, 2500).0) > 0);
-    let reads = world.reads();
+    let watched = world.figures().accounts;
     let crowd: Vec<_> = (2..2000)
         .map(|it| world.await_outcome(&world.first(it), 0))
         .collect();
@@ -245,8 +245,24 @@ fn the_questions_of_those_who_were_shed_cost_few_reads_and_a_committed_one_is_an
     let waiter = world.await_outcome(&world.first(2), 5000);
     world.run(700);
     world.receipt(&asker, &paid);
-    assert!(waiter.is_pending() && crowd[0].is_pending());
-    assert!(world.reads() - reads < 100 && refused(&crowd) > 1900);
+    assert!(waiter.is_pending() && crowd.iter().all(Phone::is_pending));
+    assert!(world.figures().accounts <= watched);
+}
+
+/// At full size, a batch's way to its receipts took 210 ms at 70,000 taps a second, and 420 at 100,000.
+#[test]
+fn a_sudden_rise_that_fits_is_not_refused_though_a_far_ledger_gets_slower_under_it() {
+    let mut world = World::new();
+    world.others_delay_ms = None;
+    (world.replicas.iter_mut()).for_each(|it| it.delay = 50 * MS);
+    world.quorum_time = 30 * MS;
+    let mut phones = offer(&mut world, 1, 3000).0;
+    for quorum_ms in [100, 200, 300, 300, 300, 300] {
+        world.quorum_time = quorum_ms * MS;
+        phones.extend(offer(&mut world, 4, 1000).0);
+    }
+    world.run(1500);
+    assert_eq!(refused(&phones), 0);
 }
 
 #[test]

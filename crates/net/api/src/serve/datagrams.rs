@@ -14,7 +14,7 @@ use std::{
 };
 
 use tally_protocol::hpke::SealingSecret;
-use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
+use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP, STALL};
 use tokio::sync::mpsc;
 
 use super::{
@@ -55,9 +55,11 @@ const UNOPENED_WAIT: Duration = HICCUP.saturating_mul(3);
 /// About what a door can open in that time.
 const MAX_UNOPENED: usize = 1 << 15;
 
-/// A socket that has not been empty for this long is emptied with no answer. Its packets may be old, and
-/// nothing else is cheap enough to be sure of catching up.
-const EMPTIED_AFTER: Duration = HICCUP.saturating_mul(3);
+/// The room of a door's socket, and what it has for a while after the door has fallen behind. The first is
+/// about a tenth of a second at the most that one core can open, and the second about 128 packets.
+pub const SOCKET_BYTES: usize = 4 << 20;
+const CROWDED_SOCKET_BYTES: usize = 128 << 10;
+const CROWDED_FOR: Duration = STALL;
 
 /// One door's datagrams. `A` is where a packet came from, and so where its answer goes.
 pub struct DatagramServer<H, A> {
@@ -72,6 +74,10 @@ pub struct DatagramServer<H, A> {
     arriving: [HashMap<(A, u64), Parts>; 2],
     /// Since when its socket has had more to read.
     behind_since: Option<Duration>,
+    /// When its packets last had a long wait.
+    crowded_at: Option<Duration>,
+    /// How many its socket has dropped, and when it last did.
+    dropped: (usize, Duration),
     /// Oldest first.
     unopened: VecDeque<Sealed<A>>,
     /// So many of those, from the newest, came in this turn and have had no answer.
@@ -164,6 +170,8 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             clock: Arc::default(),
             arriving: Default::default(),
             behind_since: None,
+            crowded_at: None,
+            dropped: Default::default(),
             unopened: VecDeque::new(),
             unacknowledged: 0,
             under_way: HashMap::new(),
@@ -180,9 +188,6 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
 
     /// A new request waits for [`Self::end_turn`], since several are far cheaper to open together.
     pub fn handle_packet(&mut self, now: Duration, from: A, bytes: &[u8]) {
-        if self.behind(now) >= EMPTIED_AFTER {
-            return;
-        }
         let Some(packet) = Packet::decode(bytes).filter(|it| it.kind == Kind::Request) else {
             return;
         };
@@ -209,7 +214,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         };
         if !datagram::looks_sealed(&request.bytes) {
             // A door that is behind may have dropped its request, and a session would only cost it more.
-            if self.behind(now) < FULL_AFTER {
+            if self.crowded_at.is_none() {
                 self.signal(from, &packet, Kind::UseSession);
             }
             return;
@@ -231,15 +236,26 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         pause.or(is_full.then_some(MAX_WAIT))
     }
 
-    /// For a door with a socket, before it ends a turn.
-    pub fn handle_socket(&mut self, now: Duration, has_more: bool) {
+    /// For a door with a socket, before it ends a turn. That has `dropped` so many packets in all.
+    /// Returns the room that it is to have.
+    ///
+    /// A packet that waits long is repeated, and answered in vain. So a door that cannot keep up has the
+    /// kernel drop the rest, which costs nothing.
+    pub fn handle_socket(&mut self, now: Duration, has_more: bool, dropped: usize) -> usize {
+        if mem::replace(&mut self.dropped.0, dropped) != dropped {
+            self.dropped.1 = now;
+        }
         self.behind_since = has_more.then(|| self.behind_since.unwrap_or(now));
-        let unopened = now.saturating_sub(self.unopened.front().map_or(now, |it| it.came));
-        (self.handler).waited(Socket::Datagrams, self.behind(now).max(unopened));
-    }
-
-    fn behind(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.behind_since.unwrap_or(now))
+        let oldest = (self.unopened.front().map(|it| it.came).into_iter()).chain(self.behind_since);
+        let wait = now.saturating_sub(oldest.min().unwrap_or(now));
+        // A small socket has no long waits, however far behind its door is.
+        let wait = wait.max(FULL_AFTER * u32::from(now.abs_diff(self.dropped.1) < HICCUP));
+        self.handler.waited(Socket::Datagrams, wait);
+        self.crowded_at = match wait >= FULL_AFTER {
+            true => Some(now),
+            false => self.crowded_at.filter(|at| now.abs_diff(*at) < CROWDED_FOR),
+        };
+        self.crowded_at.map_or(SOCKET_BYTES, |_| CROWDED_SOCKET_BYTES)
     }
 
     /// Opens the oldest requests, and hands their calls to the handler. Returns whether some still wait.
