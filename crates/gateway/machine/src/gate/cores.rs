@@ -9,10 +9,13 @@ use std::time::Duration;
 use tally_api::serve::Socket;
 use tally_timing::HICCUP;
 
+use super::Kind;
 use crate::limits::PROVED_QUEUE;
 
 /// The gate closes when a queue has been over `LONG_WAIT` in so many ticks running.
 const STANDING_TICKS: u32 = 5;
+/// Datagrams come in no bursts, and each that waits brings more.
+const DATAGRAMS_TICKS: u32 = 2;
 /// Phones begin to repeat their packets at about this.
 const LONG_WAIT: Duration = HICCUP.checked_div(2).unwrap();
 /// A queue is worked off in about this many seconds, and the rate falls to no less than so much for that.
@@ -23,6 +26,8 @@ const DEEPEST_CUT: f64 = 0.3;
 const FALL: f64 = 0.92;
 const RISE: f64 = 0.005;
 const STEEPEST_RISE: f64 = 0.25;
+/// The best rate is halved in 14 s.
+const FADING: f64 = 0.995;
 /// The weight of each tick in the recent rates.
 pub(super) const NEWEST: f64 = 0.3;
 
@@ -47,6 +52,18 @@ impl From<Socket> for Queue {
     }
 }
 
+/// One tick, in work a second.
+pub(super) struct Load {
+    pub seconds: f64,
+    pub taken: f64,
+    /// The new payments that came, let in or not.
+    pub payments: f64,
+    /// So much is let in however long the queues are.
+    pub least: f64,
+    /// The part of the calls that were `Submit`s.
+    pub proved_share: f64,
+}
+
 #[derive(Default)]
 pub(super) struct Cores {
     /// By queue, in this tick.
@@ -58,7 +75,10 @@ pub(super) struct Cores {
     short_ticks: u32,
     /// Work a second.
     carried: f64,
+    payments: f64,
     capacity: f64,
+    /// The most that it has lately carried with the gate closed.
+    best: f64,
 }
 
 impl Cores {
@@ -72,38 +92,40 @@ impl Cores {
         self.long_ticks > 0
     }
 
-    /// The rate to let in, if the gate `is_closed` or must close. The gateway has just `carried` so much a
-    /// second, and `least` is let in however long the queues are. `proved_share` of the calls were `Submit`s.
-    pub fn tick(
-        &mut self,
-        [carried, least]: [f64; 2],
-        proved_share: f64,
-        is_closed: bool,
-    ) -> Option<f64> {
+    /// The rate to let in, if the gate `is_closed` or must close.
+    pub fn tick(&mut self, load: Load, is_closed: bool) -> Option<f64> {
         let datagrams_wait = self.shortest[Queue::Datagrams as usize] > Some(LONG_WAIT);
         let waits = std::mem::take(&mut self.shortest).into_iter().flatten();
         let wait = waits.max().unwrap_or_default();
-        let long_wait = LONG_WAIT.mul_f64(super::tune("LONG", 1.0)).max(PROVED_QUEUE.mul_f64(proved_share.powi(2)));
-        let shrinks = wait < std::mem::replace(&mut self.wait, wait);
+        let grew = wait.as_secs_f64() - std::mem::replace(&mut self.wait, wait).as_secs_f64();
+        let long_wait = LONG_WAIT.max(PROVED_QUEUE.mul_f64(load.proved_share.powi(2)));
         (self.long_ticks, self.short_ticks) = match wait > long_wait {
             true => (self.long_ticks + 1, 0),
             false => (0, self.short_ticks.saturating_add(1)),
         };
-        self.carried += NEWEST * (carried - self.carried);
-        if !is_closed && self.long_ticks < STANDING_TICKS && !(datagrams_wait && self.long_ticks >= 2) {
+        // What only lengthened the queue was not carried.
+        let growth = (grew / load.seconds).max(-0.5) * f64::from(self.is_strained());
+        self.carried += NEWEST * (load.taken / (1.0 + growth) - self.carried);
+        self.payments += NEWEST * (load.payments - self.payments);
+        let ticks = if datagrams_wait { DATAGRAMS_TICKS } else { STANDING_TICKS };
+        if !is_closed && self.long_ticks < ticks {
             return None;
         }
         self.capacity = match (is_closed, self.is_strained()) {
             (false, _) => self.carried,
-            (true, true) if shrinks => self.capacity,
+            (true, true) if grew < 0.0 => self.capacity.min(self.carried * 1.25),
             (true, true) => self.capacity * super::tune("FALL", FALL),
             (true, false) => {
                 let rise = (super::tune("RISE", RISE) * f64::from(self.short_ticks)).min(STEEPEST_RISE);
                 (self.capacity * (1.0 + rise)).min(self.capacity.max(2.0 * self.carried))
             }
         };
-        self.capacity = self.capacity.max(least);
-        let cut = 1.0 - wait.saturating_sub(long_wait).as_secs_f64() / super::tune("CDRAIN", DRAINS_IN);
-        Some((self.capacity * cut.max(super::tune("CCUT", DEEPEST_CUT))).max(least))
+        self.capacity = self.capacity.max(load.least);
+        self.best = self.capacity.min(self.carried).max(self.best * FADING);
+        let cut = 1.0 - wait.saturating_sub(long_wait).as_secs_f64() / DRAINS_IN;
+        // New payments that take under half of the cores are not the cause, so they are spared the cure.
+        let for_payments = self.payments * 100.0 / Kind::Payments.share();
+        let spared = for_payments * f64::from(self.payments < super::tune("SPARE", 0.5) * self.best);
+        Some((self.capacity * cut.max(DEEPEST_CUT)).max(load.least).max(spared))
     }
 }

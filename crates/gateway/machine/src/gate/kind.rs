@@ -10,7 +10,7 @@ use super::memory::Memory;
 use crate::Client;
 
 /// Work is counted in small reads, from the call to its answer. `journal/gate.md` has the measurements.
-const JOB_WORK: f64 = 3.0;
+pub(super) const JOB_WORK: f64 = 3.0;
 pub(super) const DATAGRAM_WORK: f64 = 1.0;
 pub(super) const HANDSHAKE_WORK: f64 = 8.0;
 pub(super) const PING_WORK: f64 = 1.0;

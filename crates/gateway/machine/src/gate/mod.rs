@@ -23,8 +23,8 @@ use tally_timing::{READING_LIFE, RETRY_PAUSE, backoff};
 pub(crate) use self::kind::weight_of_jobs;
 pub use self::{cores::Queue, kind::Kind};
 use self::{
-    cores::{Cores, NEWEST},
-    kind::{DATAGRAM_WORK, HANDSHAKE_WORK, PING_WORK, Weighed},
+    cores::{Cores, Load, NEWEST},
+    kind::{DATAGRAM_WORK, HANDSHAKE_WORK, JOB_WORK, PING_WORK, Weighed},
     memory::Memory,
     meter::Meter,
 };
@@ -71,8 +71,6 @@ struct State {
     is_slow: bool,
     crowds: [Crowd; Kind::COUNT],
     totals: [Totals; Kind::COUNT],
-    shed_a_job_at: Option<Instant>,
-    shed_a_payment_at: Option<Instant>,
     span: Span,
     scale: f64,
 }
@@ -87,6 +85,8 @@ struct Span {
     work: f64,
     chores: f64,
     refusals: f64,
+    /// That of the new payments that came.
+    payments: f64,
 }
 
 /// The calls of one kind that were refused. Each is told to wait until the gateway could have served those
@@ -97,6 +97,7 @@ struct Crowd {
     /// Calls that were let in: a second, and in this tick.
     rate: f64,
     served: f64,
+    refused_at: Option<Instant>,
 }
 
 impl Gate {
@@ -133,8 +134,15 @@ impl Gate {
             _ => &[Kind::Reads, Kind::Outcomes],
         };
         let has_room = |meter: &mut Meter| kinds.iter().any(|it| meter.has_room(now, *it, None));
-        (is_full || !it.work.as_mut().is_none_or(has_room))
-            .then(|| it.refuse(now, kinds[0], DATAGRAM_WORK / 2.0))
+        let is_let_in = match &mut it.work {
+            // The meter leaves payments no more than the door can open.
+            Some(meter) => has_room(meter) && (class == Class::Payment || !is_full),
+            None => !is_full,
+        };
+        if !is_let_in && class == Class::Payment {
+            it.span.payments += JOB_WORK + DATAGRAM_WORK;
+        }
+        (!is_let_in).then(|| it.refuse(now, kinds[0], DATAGRAM_WORK / 2.0))
     }
 
     /// How long to put off a handshake, or the answer to a ping. Nobody could be told of a refusal.
@@ -185,11 +193,13 @@ impl Gate {
     }
 
     pub(crate) fn sheds_jobs(&self, now: Instant) -> bool {
-        (self.0.lock().shed_a_job_at).is_some_and(|at| now < at + READING_LIFE)
+        self.sheds(now, &[Kind::Payments, Kind::Retries, Kind::Bulk, Kind::Claims])
     }
 
-    pub(crate) fn sheds_payments(&self, now: Instant) -> bool {
-        (self.0.lock().shed_a_payment_at).is_some_and(|at| now < at + READING_LIFE)
+    pub(crate) fn sheds(&self, now: Instant, kinds: &[Kind]) -> bool {
+        let it = self.0.lock();
+        let mut times = kinds.iter().filter_map(|kind| it.crowds[*kind as usize].refused_at);
+        times.any(|at| now < at + READING_LIFE)
     }
 
     pub(crate) fn trace(&self) -> String { let it = self.0.lock(); format!("{} work {:.0?} {:?}", it.cores.trace(), it.work.as_ref().map(|it| it.rate), it.totals.map(|it| (it.served, it.shed))) } // TRACE
@@ -208,8 +218,6 @@ impl Default for Gate {
             is_slow: false,
             crowds: Default::default(),
             totals: Default::default(),
-            shed_a_job_at: None,
-            shed_a_payment_at: None,
             span: Span::default(),
             scale: 1.0,
         }))
@@ -225,6 +233,7 @@ impl State {
     fn judge(&mut self, now: Instant, client: Client, call: &Weighed) -> Option<Duration> {
         let kind = call.kind(&self.memory);
         let has_room = self.has_room(now, kind, Some(client), call.jobs > 0.0);
+        self.span.payments += call.work * f64::from(kind == Kind::Payments);
         if self.is_slow || !self.is_open() {
             call.remember(&mut self.memory, has_room);
         }
@@ -243,7 +252,7 @@ impl State {
         (self.span.calls, self.span.work) = (self.span.calls + 1, self.span.work + call.work);
         self.span.proved_calls += usize::from(call.has_proof());
         self.totals[kind as usize].served += 1;
-        self.crowd(kind).served += 1.0;
+        self.crowds[kind as usize].served += 1.0;
         None
     }
 
@@ -255,31 +264,18 @@ impl State {
 
     fn refuse(&mut self, now: Instant, kind: Kind, work: f64) -> Duration {
         self.span.refusals += work;
-        if matches!(
-            kind,
-            Kind::Payments | Kind::Retries | Kind::Bulk | Kind::Claims
-        ) {
-            self.shed_a_job_at = Some(now);
-        }
-        if kind == Kind::Payments {
-            self.shed_a_payment_at = Some(now);
-        }
         self.totals[kind as usize].shed += 1;
         // Multiples of the golden ratio fill a range evenly, so those refused together return apart.
         let draw = (self.totals[kind as usize].shed as u32).wrapping_mul(0x9e37_79b9);
         let least_rate = LEAST_JOBS / self.scale;
-        let crowd = self.crowd(kind);
+        let crowd = &mut self.crowds[kind as usize];
+        if crowd.refused_at.replace(now).is_none_or(|at| now > at + READING_LIFE) {
+            crowd.waiting = 0.0;
+        }
         let rate = crowd.rate.max(least_rate);
         crowd.waiting = (crowd.waiting + 1.0).min(rate * LONGEST_PAUSE.as_secs_f64());
         let pause = Duration::from_secs_f64(crowd.waiting / rate).max(SHORTEST_PAUSE);
         backoff(pause, pause, 1, draw)
-    }
-
-    fn crowd(&mut self, kind: Kind) -> &mut Crowd {
-        match kind {
-            Kind::Retries => &mut self.crowds[Kind::Payments as usize],
-            _ => &mut self.crowds[kind as usize],
-        }
     }
 
     fn tick(&mut self, now: Instant, report: Report) {
@@ -292,11 +288,14 @@ impl State {
         // The doors may let in more than the table takes.
         let taken = report.calls as f64 * (span.work / span.calls.max(1) as f64).max(1.0);
         let least = (LEAST_WORK / self.scale).max(tune("WPR", WORK_PER_REFUSAL) * span.refusals / seconds);
-        let (carried, proved) = (
-            (taken + span.chores) / seconds,
-            span.proved_calls as f64 / span.calls.max(1) as f64,
-        );
-        let rate = (self.cores).tick([carried, least], proved, self.work.is_some());
+        let load = Load {
+            seconds,
+            taken: (taken + span.chores) / seconds,
+            payments: span.payments / seconds,
+            least,
+            proved_share: span.proved_calls as f64 / span.calls.max(1) as f64,
+        };
+        let rate = self.cores.tick(load, self.work.is_some());
         steer(
             &mut self.work,
             now,
@@ -309,11 +308,9 @@ impl State {
             (report.jobs).map(|it| (it.0.max(least), it.1)),
         );
 
-        let is_open = self.is_open();
         for crowd in &mut self.crowds {
             crowd.rate += NEWEST * (std::mem::take(&mut crowd.served) / seconds - crowd.rate);
-            let left = crowd.waiting - crowd.rate.max(least) * seconds;
-            crowd.waiting = if is_open { 0.0 } else { left.max(0.0) };
+            crowd.waiting = (crowd.waiting - crowd.rate.max(least) * seconds).max(0.0);
         }
         self.is_slow = report.is_slow || report.is_outage || self.cores.is_strained();
         self.memory.age(lasted * u32::from(!report.is_outage));

@@ -7,7 +7,7 @@ use tally_timing::PROOF;
 
 use super::Gateway;
 use crate::{
-    Caller, Client, Decoded, Gate,
+    Caller, Client, Decoded, Gate, Kind,
     gate::Report,
     limits::{WAITING_BYTES, WATCH_LINGER},
 };
@@ -120,7 +120,7 @@ impl<C: Caller> Gateway<C> {
         gate.tick(now, report);
         self.jobs.admission.rate.take_if(|_| !gate.meters_jobs());
         self.jobs.admission.least_rate = gate.least_jobs();
-        self.jobs.admission.sheds_payments = gate.sheds_payments(now);
+        self.jobs.admission.sheds_payments = gate.sheds(now, &[Kind::Payments]);
         if crate::gate::tune("TRACE", -1.0) == self.index as f64 { eprintln!("{} {} | {}", self.chain.as_ref().map_or(0, |it| it.tip().clock_ms % 1000000), self.jobs.admission.trace(), gate.trace()); } // TRACE
         let is_open = gate.is_open();
         self.out.reads.set_calls_wait(!is_open);

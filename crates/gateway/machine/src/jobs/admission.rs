@@ -166,7 +166,7 @@ impl Admission {
         self.coming = std::mem::take(&mut self.came) as f64 / lasted.max(HICCUP).as_secs_f64();
         self.count_completed(now, is_sent);
         let (jobs, queue) = self.measure_queue(now, &load);
-        self.queue = queue.saturating_sub(self.distance);
+        let before = std::mem::replace(&mut self.queue, queue.saturating_sub(self.distance));
         self.distance = self.distance.min(queue);
         let allowed = QUEUE.max(PROVED_QUEUE.mul_f64(self.proved_share));
         let silence = now - self.last_completed().0;
@@ -195,7 +195,8 @@ impl Admission {
         };
         let factor = 1.0 + (wanted.as_secs_f64() - self.queue.as_secs_f64()) / crate::gate::tune("DRAIN", DRAINS_IN);
         let mut rate = self.capacity * factor.max(crate::gate::tune("CUT", DEEPEST_CUT));
-        self.idle_ticks = (self.idle_ticks + 1) * u32::from(self.queue < QUEUE / 8);
+        let has_room = self.queue < QUEUE / 8 || (self.queue < wanted && self.queue <= before + USUAL_WAY / 5);
+        self.idle_ticks = (self.idle_ticks + 1) * u32::from(has_room);
         if let Some((before, _)) = self.rate.filter(|_| self.idle_ticks > 0) {
             let rise = (crate::gate::tune("JRISE", REOPENING) * f64::from(self.idle_ticks)).min(0.1);
             let is_used = self.coming > before / 2.0;

@@ -275,11 +275,12 @@ fn callers_who_ignore_every_pause_refuse_no_new_payment_a_second_after_the_load_
 #[test]
 fn a_pause_follows_the_overload() {
     let longest_after = |ms| {
-        let phones = Narrow::overloaded(ms).flood();
+        let mut it = Narrow::overloaded(ms);
+        let phones = Vec::from_iter((0..20).flat_map(|_| it.flood()));
         let refusals = phones.iter().filter(|it| !it.waits());
         refusals.map(|it| it.reply().unwrap_err().retry_after()).max().unwrap()
     };
-    let [short, long] = [800, 12_000].map(longest_after);
+    let [short, long] = [600, 12_000].map(longest_after);
     assert!(short < 2000 * MS && (25_000 * MS..=30_000 * MS).contains(&long), "{short:?}, {long:?}");
 }
 
@@ -299,7 +300,7 @@ fn a_refused_datagram_is_not_sent_to_a_session_and_a_proved_one_not_to_the_pool(
 fn a_wallet_whose_payment_was_refused_reads_its_account_ahead_of_a_flood() {
     let mut it = Narrow::overloaded(2000);
     let (payment, _) = it.refused_payment();
-    assert!(refused(&it.read(1000)) > 900);
+    assert!(refused(&it.read(5000)) > 4500);
     let reader = it.world.call(Call::Account(payment.account()));
     it.step();
     assert!(reader.reply().is_ok());

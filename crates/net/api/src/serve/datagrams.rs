@@ -231,9 +231,10 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
     }
 
     fn pause_for(&self, request: &Sealed<A>, is_full: bool) -> Option<Duration> {
-        let class = (request.copy & PATIENT != 0).then(|| request.as_packet().class());
-        let pause = class.and_then(|it| self.handler.pause_for(it, is_full));
-        pause.or(is_full.then_some(MAX_WAIT))
+        match request.copy & PATIENT != 0 && self.unopened.len() < MAX_UNOPENED {
+            true => (self.handler).pause_for(request.as_packet().class(), is_full),
+            false => is_full.then_some(MAX_WAIT),
+        }
     }
 
     /// For a door with a socket, before it ends a turn. That has `dropped` so many packets in all.
