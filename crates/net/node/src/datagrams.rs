@@ -131,10 +131,21 @@ impl DatagramSocket {
     #[expect(unsafe_code, reason = "neither socket2 nor rustix wraps SO_MEMINFO")]
     fn dropped(&self) -> usize {
         let mut counts = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
-        let (socket, mut length) = (std::os::fd::AsRawFd::as_raw_fd(&self.socket), size_of_val(&counts) as _);
+        let (socket, mut length) = (
+            std::os::fd::AsRawFd::as_raw_fd(&self.socket),
+            size_of_val(&counts) as _,
+        );
         let value = counts.as_mut_ptr().cast();
         // SAFETY: the system writes at most `length` bytes of `counts`.
-        unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, value, &raw mut length) };
+        unsafe {
+            libc::getsockopt(
+                socket,
+                libc::SOL_SOCKET,
+                libc::SO_MEMINFO,
+                value,
+                &raw mut length,
+            )
+        };
         counts[libc::SK_MEMINFO_DROPS as usize] as usize
     }
 
@@ -185,11 +196,14 @@ async fn a_buffer_that_the_kernel_caps_is_logged_with_the_setting_to_change() {
 
 #[tokio::test]
 async fn packets_that_a_small_socket_drops_are_counted() {
-    let door = DatagramSocket::with_buffer(([127, 0, 0, 1], 0).into(), Sharing::First, 4096).unwrap();
+    let door =
+        DatagramSocket::with_buffer(([127, 0, 0, 1], 0).into(), Sharing::First, 4096).unwrap();
     let phone = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     assert_eq!(door.dropped(), 0);
     for _ in 0..100 {
-        phone.send_to(&[1; 1000], door.socket.local_addr().unwrap()).unwrap();
+        phone
+            .send_to(&[1; 1000], door.socket.local_addr().unwrap())
+            .unwrap();
     }
     assert!((80..100).contains(&door.dropped()));
 }

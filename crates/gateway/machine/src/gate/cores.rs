@@ -24,8 +24,10 @@ const DEEPEST_CUT: f64 = 0.3;
 /// What a tick does to the estimate of the cores' capacity, with a queue that does not shrink or with none.
 /// It rises faster for each tick with none.
 const FALL: f64 = 0.92;
-const RISE: f64 = 0.005;
+const RISE: f64 = 0.003;
 const STEEPEST_RISE: f64 = 0.25;
+/// New payments that take less of the cores are not the cause of a queue, so they are spared its cure.
+const SPARED_PART: f64 = 0.5;
 /// The best rate is halved in 14 s.
 const FADING: f64 = 0.995;
 /// The weight of each tick in the recent rates.
@@ -87,7 +89,6 @@ impl Cores {
         *shortest = Some(shortest.map_or(wait, |it| it.min(wait)));
     }
 
-    pub fn trace(&self) -> String { format!("wait {} carried {:.0} cap {:.0}", self.wait.as_millis(), self.carried, self.capacity) } // TRACE
     pub fn is_strained(&self) -> bool {
         self.long_ticks > 0
     }
@@ -107,25 +108,32 @@ impl Cores {
         let growth = (grew / load.seconds).max(-0.5) * f64::from(self.is_strained());
         self.carried += NEWEST * (load.taken / (1.0 + growth) - self.carried);
         self.payments += NEWEST * (load.payments - self.payments);
-        let ticks = if datagrams_wait { DATAGRAMS_TICKS } else { STANDING_TICKS };
+        let ticks = if datagrams_wait {
+            DATAGRAMS_TICKS
+        } else {
+            STANDING_TICKS
+        };
         if !is_closed && self.long_ticks < ticks {
             return None;
         }
         self.capacity = match (is_closed, self.is_strained()) {
             (false, _) => self.carried,
             (true, true) if grew < 0.0 => self.capacity.min(self.carried * 1.25),
-            (true, true) => self.capacity * super::tune("FALL", FALL),
+            (true, true) => self.capacity * FALL,
             (true, false) => {
-                let rise = (super::tune("RISE", RISE) * f64::from(self.short_ticks)).min(STEEPEST_RISE);
-                (self.capacity * (1.0 + rise)).min(self.capacity.max(2.0 * self.carried))
+                let rise = (RISE * f64::from(self.short_ticks)).min(STEEPEST_RISE);
+                (self.capacity * (1.0 + rise)).min(self.capacity.max(1.5 * self.carried))
             }
         };
         self.capacity = self.capacity.max(load.least);
         self.best = self.capacity.min(self.carried).max(self.best * FADING);
         let cut = 1.0 - wait.saturating_sub(long_wait).as_secs_f64() / DRAINS_IN;
-        // New payments that take under half of the cores are not the cause, so they are spared the cure.
         let for_payments = self.payments * 100.0 / Kind::Payments.share();
-        let spared = for_payments * f64::from(self.payments < super::tune("SPARE", 0.5) * self.best);
-        Some((self.capacity * cut.max(DEEPEST_CUT)).max(load.least).max(spared))
+        let spared = for_payments * f64::from(self.payments < SPARED_PART * self.best);
+        Some(
+            (self.capacity * cut.max(DEEPEST_CUT))
+                .max(load.least)
+                .max(spared),
+        )
     }
 }

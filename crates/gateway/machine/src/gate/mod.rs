@@ -193,16 +193,20 @@ impl Gate {
     }
 
     pub(crate) fn sheds_jobs(&self, now: Instant) -> bool {
-        self.sheds(now, &[Kind::Payments, Kind::Retries, Kind::Bulk, Kind::Claims])
+        self.sheds(
+            now,
+            &[Kind::Payments, Kind::Retries, Kind::Bulk, Kind::Claims],
+        )
     }
 
     pub(crate) fn sheds(&self, now: Instant, kinds: &[Kind]) -> bool {
         let it = self.0.lock();
-        let mut times = kinds.iter().filter_map(|kind| it.crowds[*kind as usize].refused_at);
+        let mut times = kinds
+            .iter()
+            .filter_map(|kind| it.crowds[*kind as usize].refused_at);
         times.any(|at| now < at + READING_LIFE)
     }
 
-    pub(crate) fn trace(&self) -> String { let it = self.0.lock(); format!("{} work {:.0?} {:?}", it.cores.trace(), it.work.as_ref().map(|it| it.rate), it.totals.map(|it| (it.served, it.shed))) } // TRACE
     pub(crate) fn totals(&self) -> [Totals; Kind::COUNT] {
         self.0.lock().totals
     }
@@ -269,7 +273,11 @@ impl State {
         let draw = (self.totals[kind as usize].shed as u32).wrapping_mul(0x9e37_79b9);
         let least_rate = LEAST_JOBS / self.scale;
         let crowd = &mut self.crowds[kind as usize];
-        if crowd.refused_at.replace(now).is_none_or(|at| now > at + READING_LIFE) {
+        if crowd
+            .refused_at
+            .replace(now)
+            .is_none_or(|at| now > at + READING_LIFE)
+        {
             crowd.waiting = 0.0;
         }
         let rate = crowd.rate.max(least_rate);
@@ -287,7 +295,7 @@ impl State {
         let seconds = lasted.as_secs_f64();
         // The doors may let in more than the table takes.
         let taken = report.calls as f64 * (span.work / span.calls.max(1) as f64).max(1.0);
-        let least = (LEAST_WORK / self.scale).max(tune("WPR", WORK_PER_REFUSAL) * span.refusals / seconds);
+        let least = (LEAST_WORK / self.scale).max(WORK_PER_REFUSAL * span.refusals / seconds);
         let load = Load {
             seconds,
             taken: (taken + span.chores) / seconds,
@@ -325,6 +333,5 @@ fn steer(meter: &mut Option<Meter>, now: Instant, rate: Option<(f64, bool)>) {
     let it = meter.get_or_insert_with(|| Meter::new(now, rate));
     it.rate = rate;
     it.tick();
-    meter.take_if(|it| !is_strained && now >= it.bound_at + READING_LIFE.mul_f64(tune("LINGER", 3.0)));
+    meter.take_if(|it| !is_strained && now >= it.bound_at + 3 * READING_LIFE);
 }
-pub(crate) fn tune(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) } // TRACE

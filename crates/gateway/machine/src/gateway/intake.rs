@@ -121,7 +121,6 @@ impl<C: Caller> Gateway<C> {
         self.jobs.admission.rate.take_if(|_| !gate.meters_jobs());
         self.jobs.admission.least_rate = gate.least_jobs();
         self.jobs.admission.sheds_payments = gate.sheds(now, &[Kind::Payments]);
-        if crate::gate::tune("TRACE", -1.0) == self.index as f64 { eprintln!("{} {} | {}", self.chain.as_ref().map_or(0, |it| it.tip().clock_ms % 1000000), self.jobs.admission.trace(), gate.trace()); } // TRACE
         let is_open = gate.is_open();
         self.out.reads.set_calls_wait(!is_open);
         if !is_open {

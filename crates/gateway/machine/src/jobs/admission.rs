@@ -24,15 +24,20 @@ use crate::{
 const USUAL_WAY: Duration = Duration::from_millis(50);
 /// The queue that is kept while payments are refused. A payment then still takes under a second.
 const QUEUE: Duration = HICCUP.saturating_mul(4);
+/// The part of that which is kept while only other jobs are.
+const QUIET_QUEUE_PART: f64 = 0.1;
 /// The gate closes when the queue has been longer in so many ticks running.
 const STANDING_TICKS: usize = 4;
 /// So many jobs are no queue, however slowly they leave.
 const FEW: usize = 16;
-/// A queue's excess is worked off in about this many seconds, at no less than so much of the best rate.
+/// A queue's excess is worked off in about this many seconds, at no less than so much of the capacity.
 const DRAINS_IN: f64 = 1.5;
 const DEEPEST_CUT: f64 = 0.05;
-/// With next to no queue, the rate grows by this in a tick.
+/// The weight of each tick in the estimate of the capacity.
+const NEWEST: f64 = 0.15;
+/// While there is room, the rate grows by this for each tick that there has been, in each tick.
 const REOPENING: f64 = 0.002;
+const STEEPEST_REOPENING: f64 = 0.1;
 /// The best rate is halved in 7 s.
 const FADING: f64 = 0.99;
 /// A rate is measured over at least this long.
@@ -84,7 +89,7 @@ pub(crate) struct Admission {
     /// The part of the queue that stayed when next to nothing was let in, and so is only a long way.
     distance: Duration,
     shut_since: Option<Instant>,
-    /// Ticks in a row with next to no queue.
+    /// Ticks in a row with next to no queue, or a short one that does not grow.
     idle_ticks: u32,
     /// The gate tells these: whether it refuses new payments, and what it lets in whatever the rate.
     pub sheds_payments: bool,
@@ -191,14 +196,15 @@ impl Admission {
         // Only payments are worth a queue. What can wait must not keep one up, and so slow them.
         let wanted = match self.sheds_payments {
             true => allowed,
-            false => allowed.mul_f64(crate::gate::tune("WANT", 0.1)),
+            false => allowed.mul_f64(QUIET_QUEUE_PART),
         };
-        let factor = 1.0 + (wanted.as_secs_f64() - self.queue.as_secs_f64()) / crate::gate::tune("DRAIN", DRAINS_IN);
-        let mut rate = self.capacity * factor.max(crate::gate::tune("CUT", DEEPEST_CUT));
-        let has_room = self.queue < QUEUE / 8 || (self.queue < wanted && self.queue <= before + USUAL_WAY / 5);
+        let factor = 1.0 + (wanted.as_secs_f64() - self.queue.as_secs_f64()) / DRAINS_IN;
+        let mut rate = self.capacity * factor.max(DEEPEST_CUT);
+        let has_room =
+            self.queue < QUEUE / 8 || (self.queue < wanted && self.queue <= before + USUAL_WAY / 5);
         self.idle_ticks = (self.idle_ticks + 1) * u32::from(has_room);
         if let Some((before, _)) = self.rate.filter(|_| self.idle_ticks > 0) {
-            let rise = (crate::gate::tune("JRISE", REOPENING) * f64::from(self.idle_ticks)).min(0.1);
+            let rise = (REOPENING * f64::from(self.idle_ticks)).min(STEEPEST_REOPENING);
             let is_used = self.coming > before / 2.0;
             rate = rate.max(before * (1.0 + rise * f64::from(is_used)));
         }
@@ -211,7 +217,6 @@ impl Admission {
         }
     }
 
-    pub fn trace(&self) -> String { format!("come {:.0} leave {:.0} best {:.0} q {:?} pool {:?} dist {:?} rate {:.0?}", self.coming, self.leaving, self.capacity, self.queue.as_millis(), self.pool_delay.as_millis(), self.distance.as_millis(), self.rate) } // TRACE
     fn last_completed(&self) -> (Instant, usize) {
         *self.completed.back().expect("the last is kept")
     }
@@ -231,7 +236,7 @@ impl Admission {
         self.most_leaving = self.leaving.max(self.most_leaving * FADING);
         // Only a stage that has a queue shows all that it can do.
         if self.queue >= QUEUE / 8 || self.leaving > self.capacity || self.rate.is_none() {
-            self.capacity += crate::gate::tune("CAPW", 0.15) * (self.leaving - self.capacity);
+            self.capacity += NEWEST * (self.leaving - self.capacity);
         }
     }
 
@@ -245,7 +250,7 @@ impl Admission {
         let at_ledger = Duration::from_secs_f64(jobs as f64 / self.leaving.max(FEW as f64))
             .max((now - oldest).saturating_sub(usual));
         let mut to_pool = self.pool_delay.saturating_sub(USUAL_WAY);
-        if self.rate.is_some() && crate::gate::tune("LITTLE", 1.0) > 0.0 {
+        if self.rate.is_some() {
             // A ping shows the queue as it was a whole wait ago. The jobs under way show it as it is.
             let in_pool = Duration::from_secs_f64(load.proving as f64 / self.capacity.max(1.0));
             to_pool = in_pool.saturating_sub(PROOF + USUAL_WAY).min(2 * to_pool);

@@ -56,7 +56,10 @@ impl Line {
 
     /// A payment's outcome hangs on its reads.
     pub fn is_payers(self) -> bool {
-        matches!(self, Self::Outcomes | Self::PayersPages | Self::Payments | Self::KeptPayers)
+        matches!(
+            self,
+            Self::Outcomes | Self::PayersPages | Self::Payments | Self::KeptPayers
+        )
     }
 
     /// The lines whose reads count against its window.

@@ -117,7 +117,10 @@ fn payers_reads_keep_their_pace_beside_a_flood_that_the_replicas_refuse() {
     payments.iter().for_each(|it| _ = world.prove(it));
     let mut payers = Vec::new();
     for some in payments.chunks(5) {
-        payers.extend(some.iter().map(|it| world.call(Call::Account(it.account()))));
+        payers.extend(
+            some.iter()
+                .map(|it| world.call(Call::Account(it.account()))),
+        );
         load.offer(&mut world, [0, 6000], 10);
     }
     load.offer(&mut world, [0, 6000], 1500);

@@ -107,8 +107,14 @@ impl Narrow {
             Kind::Bulk => 230,
             _ => 1,
         };
-        let work = Kind::ALL.map(|it| weight(it) * self.served(it)).iter().sum();
-        let (came, carried) = (work - std::mem::replace(&mut self.work, work), 3 * JOBS_A_STEP as u64);
+        let work = Kind::ALL
+            .map(|it| weight(it) * self.served(it))
+            .iter()
+            .sum();
+        let (came, carried) = (
+            work - std::mem::replace(&mut self.work, work),
+            3 * JOBS_A_STEP as u64,
+        );
         self.queue = (self.queue + came).saturating_sub(carried);
         let wait = MS * (self.queue * STEP_MS / carried) as u32;
         self.longest_wait = self.longest_wait.max(wait);
@@ -212,7 +218,10 @@ fn claims_keep_their_share_and_a_cancel_and_one_that_a_payment_waits_for_go_as_p
     it.settle(load);
     let payments = it.served(Kind::Payments) - before[0];
     let claims = it.served(Kind::Claims) - before[1];
-    assert!(payments > 10_000 && (18..=22).contains(&(payments / claims)), "{payments}, {claims}");
+    assert!(
+        payments > 10_000 && (18..=22).contains(&(payments / claims)),
+        "{payments}, {claims}"
+    );
 
     let (below, claims) = (it.claim(), it.calls(Kind::Claims));
     let payment = paying(&it.world, &it.world.child(&below));
@@ -220,7 +229,8 @@ fn claims_keep_their_share_and_a_cancel_and_one_that_a_payment_waits_for_go_as_p
     let [payer, _] = [&payment, &below].map(|intent| it.world.prove(intent));
     let cancelled = it.payment();
     it.world.prove(&cancelled);
-    it.world.prove(&it.world.changed(&cancelled, |it| it.outputs.clear()));
+    it.world
+        .prove(&it.world.changed(&cancelled, |it| it.outputs.clear()));
     assert_eq!(it.calls(Kind::Claims), claims);
     it.world.run(1000);
     it.world.receipt(&payer, &payment);
@@ -250,12 +260,17 @@ fn a_payroll_refuses_no_small_payment() {
     for step in 0..600 {
         if step % 4 == 0 {
             let payroll = it.claim();
-            it.world.prove(&(it.world).changed(&payroll, |it| it.outputs = vec![output.clone(); 1024]));
+            it.world
+                .prove(&(it.world).changed(&payroll, |it| it.outputs = vec![output.clone(); 1024]));
         }
         assert_eq!(refused(&it.send(2, Narrow::payment)), 0);
         it.step();
     }
-    assert!((40..110).contains(&it.served(Kind::Bulk)), "{}", it.served(Kind::Bulk));
+    assert!(
+        (40..110).contains(&it.served(Kind::Bulk)),
+        "{}",
+        it.served(Kind::Bulk)
+    );
 }
 
 #[test]
@@ -278,10 +293,16 @@ fn a_pause_follows_the_overload() {
         let mut it = Narrow::overloaded(ms);
         let phones = Vec::from_iter((0..20).flat_map(|_| it.flood()));
         let refusals = phones.iter().filter(|it| !it.waits());
-        refusals.map(|it| it.reply().unwrap_err().retry_after()).max().unwrap()
+        refusals
+            .map(|it| it.reply().unwrap_err().retry_after())
+            .max()
+            .unwrap()
     };
     let [short, long] = [600, 12_000].map(longest_after);
-    assert!(short < 2000 * MS && (25_000 * MS..=30_000 * MS).contains(&long), "{short:?}, {long:?}");
+    assert!(
+        short < 2000 * MS && (25_000 * MS..=30_000 * MS).contains(&long),
+        "{short:?}, {long:?}"
+    );
 }
 
 #[test]
@@ -290,7 +311,10 @@ fn a_refused_datagram_is_not_sent_to_a_session_and_a_proved_one_not_to_the_pool(
     it.world.client = Client::Datagram(7);
     let phones = [it.refused_payment().1, it.read(1000).pop().unwrap()];
     for refusal in phones.iter().map(|it| it.reply().unwrap_err()) {
-        assert_eq!((refusal.cause(), refusal.is_queued), (Cause::PoolFull, false));
+        assert_eq!(
+            (refusal.cause(), refusal.is_queued),
+            (Cause::PoolFull, false)
+        );
     }
     let own = it.payment();
     assert_eq!(it.world.submit(&own).cause(), Cause::Overloaded);

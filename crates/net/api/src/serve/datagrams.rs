@@ -14,11 +14,13 @@ use std::{
 };
 
 use tally_protocol::hpke::SealingSecret;
-use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP, STALL};
+use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 use tokio::sync::mpsc;
 
 use super::{
-    CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, Socket, directory,
+    CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, Socket,
+    backlog::Backlog,
+    directory,
     receipts::{PaymentTime, SecondCopies},
     replays::{Freshness, SharedReplays},
 };
@@ -55,12 +57,6 @@ const UNOPENED_WAIT: Duration = HICCUP.saturating_mul(3);
 /// About what a door can open in that time.
 const MAX_UNOPENED: usize = 1 << 15;
 
-/// The room of a door's socket, and what it has for a while after the door has fallen behind. The first is
-/// about a tenth of a second at the most that one core can open, and the second about 128 packets.
-pub const SOCKET_BYTES: usize = 4 << 20;
-const CROWDED_SOCKET_BYTES: usize = 128 << 10;
-const CROWDED_FOR: Duration = STALL;
-
 /// One door's datagrams. `A` is where a packet came from, and so where its answer goes.
 pub struct DatagramServer<H, A> {
     handler: Arc<H>,
@@ -72,12 +68,7 @@ pub struct DatagramServer<H, A> {
     clock: Arc<AtomicU64>,
     /// The newer generation, then the older.
     arriving: [HashMap<(A, u64), Parts>; 2],
-    /// Since when its socket has had more to read.
-    behind_since: Option<Duration>,
-    /// When its packets last had a long wait.
-    crowded_at: Option<Duration>,
-    /// How many its socket has dropped, and when it last did.
-    dropped: (usize, Duration),
+    backlog: Backlog,
     /// Oldest first.
     unopened: VecDeque<Sealed<A>>,
     /// So many of those, from the newest, came in this turn and have had no answer.
@@ -169,9 +160,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             salt: rand::random(),
             clock: Arc::default(),
             arriving: Default::default(),
-            behind_since: None,
-            crowded_at: None,
-            dropped: Default::default(),
+            backlog: Backlog::default(),
             unopened: VecDeque::new(),
             unacknowledged: 0,
             under_way: HashMap::new(),
@@ -188,6 +177,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
 
     /// A new request waits for [`Self::end_turn`], since several are far cheaper to open together.
     pub fn handle_packet(&mut self, now: Duration, from: A, bytes: &[u8]) {
+        self.backlog.packet_came();
         let Some(packet) = Packet::decode(bytes).filter(|it| it.kind == Kind::Request) else {
             return;
         };
@@ -214,7 +204,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         };
         if !datagram::looks_sealed(&request.bytes) {
             // A door that is behind may have dropped its request, and a session would only cost it more.
-            if self.crowded_at.is_none() {
+            if !self.backlog.is_crowded() {
                 self.signal(from, &packet, Kind::UseSession);
             }
             return;
@@ -239,24 +229,11 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
 
     /// For a door with a socket, before it ends a turn. That has `dropped` so many packets in all.
     /// Returns the room that it is to have.
-    ///
-    /// A packet that waits long is repeated, and answered in vain. So a door that cannot keep up has the
-    /// kernel drop the rest, which costs nothing.
     pub fn handle_socket(&mut self, now: Duration, has_more: bool, dropped: usize) -> usize {
-        if mem::replace(&mut self.dropped.0, dropped) != dropped {
-            self.dropped.1 = now;
-        }
-        self.behind_since = has_more.then(|| self.behind_since.unwrap_or(now));
-        let oldest = (self.unopened.front().map(|it| it.came).into_iter()).chain(self.behind_since);
-        let wait = now.saturating_sub(oldest.min().unwrap_or(now));
-        // A small socket has no long waits, however far behind its door is.
-        let wait = wait.max(FULL_AFTER * u32::from(now.abs_diff(self.dropped.1) < HICCUP));
+        let oldest = self.unopened.front().map_or(now, |it| it.came);
+        let wait = self.backlog.end_turn(now, has_more, dropped, oldest);
         self.handler.waited(Socket::Datagrams, wait);
-        self.crowded_at = match wait >= FULL_AFTER {
-            true => Some(now),
-            false => self.crowded_at.filter(|at| now.abs_diff(*at) < CROWDED_FOR),
-        };
-        self.crowded_at.map_or(SOCKET_BYTES, |_| CROWDED_SOCKET_BYTES)
+        self.backlog.room()
     }
 
     /// Opens the oldest requests, and hands their calls to the handler. Returns whether some still wait.
