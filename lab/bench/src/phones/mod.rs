@@ -51,12 +51,7 @@ impl Links {
     pub fn patience(self) -> Patience {
         match self.old_links {
             false => Patience::PHONE,
-            true => Patience {
-                is_frugal: false,
-                longest_payment: Duration::ZERO,
-                check_period_in_a_silence: Patience::PHONE.check_period,
-                ..Patience::PHONE
-            },
+            true => Patience::PHONE_OF_0_6,
         }
     }
 }

@@ -204,6 +204,14 @@ impl World {
             Trouble::Outage => {
                 (0..self.replicas.len()).for_each(|it| self.pause(Node::Replica(it), lasts));
             }
+            Trouble::Pings => {
+                for index in crowd.listeners.clone() {
+                    let delay = millis(&mut self.net.rng, 0..3500);
+                    self.net.after(Node::Device(index), delay, move |world| {
+                        world.tell_client(index, |it, now| it.expect_money(now, true))
+                    });
+                }
+            }
             Trouble::Reads(count) => crowd.further_reads = count,
             Trouble::Reconnection(_) => {
                 (crowd.listeners.clone()).for_each(|it| self.end_sessions(it));

@@ -47,6 +47,8 @@ pub enum Trouble {
     Reads(f64),
     /// Every listener's connection breaks as it begins. They must all be back within so long.
     Reconnection(Duration),
+    /// Every listener begins to expect money, and so holds two connections and pings them.
+    Pings,
 }
 
 /// How many machines each role has, and what one of them can carry.
@@ -270,6 +272,18 @@ impl Scene {
             limit: 2.5 * it.limit,
             trouble: Trouble::Reconnection(seconds(90)),
             lasts: [seconds(5), seconds(90), seconds(10)],
+            ..it
+        }
+    }
+
+    /// The pings of 50,000 listeners would take the gateways' cores twice over, beside taps at half of
+    /// their limit. They go on expecting money to the end.
+    pub fn pings() -> Self {
+        let mut it = Self::past_the_limit(Narrow::GatewayCores, 0.5, 0.8, seconds(8));
+        it.mix.listeners = 50_000;
+        Self {
+            trouble: Trouble::Pings,
+            lasts: [seconds(5), seconds(60), seconds(15)],
             ..it
         }
     }

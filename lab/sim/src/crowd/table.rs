@@ -36,7 +36,14 @@ pub fn table_of_scenes() -> Vec<Vec<(String, Scene)>> {
             groups.extend([new, old]);
         }
     }
-    let name = "gateway-cores cold-0.8 deadline-8 listeners";
-    groups.push(vec![(name.into(), Scene::reconnection())]);
+    for (what, scene) in [
+        ("listeners", Scene::reconnection()),
+        ("pings", Scene::pings()),
+    ] {
+        groups.push(vec![(
+            format!("gateway-cores cold-0.8 deadline-8 {what}"),
+            scene,
+        )]);
+    }
     groups
 }

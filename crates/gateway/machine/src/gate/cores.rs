@@ -67,7 +67,14 @@ impl Cores {
         *shortest = Some(shortest.map_or(wait, |it| it.min(wait)));
     }
 
-    pub fn trace(&self) -> String { format!("wait {} carried {:.0} cap {:.0}", self.wait.as_millis(), self.carried, self.capacity) } // TRACE
+    pub fn trace(&self) -> String {
+        format!(
+            "wait {} carried {:.0} cap {:.0}",
+            self.wait.as_millis(),
+            self.carried,
+            self.capacity
+        )
+    } // TRACE
     pub fn is_strained(&self) -> bool {
         self.long_ticks > 0
     }
@@ -82,7 +89,9 @@ impl Cores {
     ) -> Option<f64> {
         let waits = std::mem::take(&mut self.shortest).into_iter().flatten();
         let wait = waits.max().unwrap_or_default();
-        let long_wait = LONG_WAIT.mul_f64(super::tune("LONG", 1.0)).max(PROVED_QUEUE.mul_f64(proved_share.powi(2)));
+        let long_wait = LONG_WAIT
+            .mul_f64(super::tune("LONG", 1.0))
+            .max(PROVED_QUEUE.mul_f64(proved_share.powi(2)));
         let shrinks = wait < std::mem::replace(&mut self.wait, wait);
         (self.long_ticks, self.short_ticks) = match wait > long_wait {
             true => (self.long_ticks + 1, 0),
@@ -97,12 +106,14 @@ impl Cores {
             (true, true) if shrinks => self.capacity,
             (true, true) => self.capacity * super::tune("FALL", FALL),
             (true, false) => {
-                let rise = (super::tune("RISE", RISE) * f64::from(self.short_ticks)).min(STEEPEST_RISE);
+                let rise =
+                    (super::tune("RISE", RISE) * f64::from(self.short_ticks)).min(STEEPEST_RISE);
                 (self.capacity * (1.0 + rise)).min(self.capacity.max(2.0 * self.carried))
             }
         };
         self.capacity = self.capacity.max(least);
-        let cut = 1.0 - wait.saturating_sub(long_wait).as_secs_f64() / super::tune("CDRAIN", DRAINS_IN);
+        let cut =
+            1.0 - wait.saturating_sub(long_wait).as_secs_f64() / super::tune("CDRAIN", DRAINS_IN);
         Some((self.capacity * cut.max(DEEPEST_CUT)).max(least))
     }
 }

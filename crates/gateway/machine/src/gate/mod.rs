@@ -187,7 +187,15 @@ impl Gate {
         (self.0.lock().shed_a_payment_at).is_some_and(|at| now < at + READING_LIFE)
     }
 
-    pub(crate) fn trace(&self) -> String { let it = self.0.lock(); format!("{} work {:.0?} {:?}", it.cores.trace(), it.work.as_ref().map(|it| it.rate), it.totals.map(|it| (it.served, it.shed))) } // TRACE
+    pub(crate) fn trace(&self) -> String {
+        let it = self.0.lock();
+        format!(
+            "{} work {:.0?} {:?}",
+            it.cores.trace(),
+            it.work.as_ref().map(|it| it.rate),
+            it.totals.map(|it| (it.served, it.shed))
+        )
+    } // TRACE
     pub(crate) fn totals(&self) -> [Totals; Kind::COUNT] {
         self.0.lock().totals
     }
@@ -286,7 +294,8 @@ impl State {
         let seconds = lasted.as_secs_f64();
         // The doors may let in more than the table takes.
         let taken = report.calls as f64 * (span.work / span.calls.max(1) as f64).max(1.0);
-        let least = (LEAST_WORK / self.scale).max(tune("WPR", WORK_PER_REFUSAL) * span.refusals / seconds);
+        let least =
+            (LEAST_WORK / self.scale).max(tune("WPR", WORK_PER_REFUSAL) * span.refusals / seconds);
         let (carried, proved) = (
             (taken + span.chores) / seconds,
             span.proved_calls as f64 / span.calls.max(1) as f64,
@@ -323,6 +332,10 @@ fn steer(meter: &mut Option<Meter>, now: Instant, rate: Option<(f64, bool)>) {
     let it = meter.get_or_insert_with(|| Meter::new(now, rate));
     it.rate = rate;
     it.tick();
-    meter.take_if(|it| !is_strained && now >= it.bound_at + READING_LIFE.mul_f64(tune("LINGER", 3.0)));
+    meter.take_if(|it| {
+        !is_strained && now >= it.bound_at + READING_LIFE.mul_f64(tune("LINGER", 3.0))
+    });
 }
-pub(crate) fn tune(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) } // TRACE
+pub(crate) fn tune(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+} // TRACE

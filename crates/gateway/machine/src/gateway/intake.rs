@@ -120,7 +120,16 @@ impl<C: Caller> Gateway<C> {
         gate.tick(now, report);
         self.jobs.admission.rate.take_if(|_| !gate.meters_jobs());
         self.jobs.admission.sheds_payments = gate.sheds_payments(now);
-        if crate::gate::tune("TRACE", -1.0) == self.index as f64 { eprintln!("{} {} | {}", self.chain.as_ref().map_or(0, |it| it.tip().clock_ms % 1000000), self.jobs.admission.trace(), gate.trace()); } // TRACE
+        if crate::gate::tune("TRACE", -1.0) == self.index as f64 {
+            eprintln!(
+                "{} {} | {}",
+                self.chain
+                    .as_ref()
+                    .map_or(0, |it| it.tip().clock_ms % 1000000),
+                self.jobs.admission.trace(),
+                gate.trace()
+            );
+        } // TRACE
         let is_open = gate.is_open();
         self.out.reads.set_calls_wait(!is_open);
         if !is_open {

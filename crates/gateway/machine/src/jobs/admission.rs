@@ -187,11 +187,14 @@ impl Admission {
             true => allowed,
             false => allowed.mul_f64(crate::gate::tune("WANT", 0.1)),
         };
-        let factor = 1.0 + (wanted.as_secs_f64() - self.queue.as_secs_f64()) / crate::gate::tune("DRAIN", DRAINS_IN);
+        let factor = 1.0
+            + (wanted.as_secs_f64() - self.queue.as_secs_f64())
+                / crate::gate::tune("DRAIN", DRAINS_IN);
         let mut rate = self.most_leaving * factor.max(crate::gate::tune("CUT", DEEPEST_CUT));
         self.idle_ticks = (self.idle_ticks + 1) * u32::from(self.queue < QUEUE / 6);
         if let Some((before, _)) = self.rate.filter(|_| self.idle_ticks > 0) {
-            let rise = (crate::gate::tune("JRISE", REOPENING) * f64::from(self.idle_ticks)).min(0.1);
+            let rise =
+                (crate::gate::tune("JRISE", REOPENING) * f64::from(self.idle_ticks)).min(0.1);
             let is_used = self.coming > before / 2.0;
             rate = rate.max(before * (1.0 + rise * f64::from(is_used)));
         }
@@ -204,7 +207,18 @@ impl Admission {
         }
     }
 
-    pub fn trace(&self) -> String { format!("come {:.0} leave {:.0} best {:.0} q {:?} pool {:?} dist {:?} rate {:.0?}", self.coming, self.leaving, self.most_leaving, self.queue.as_millis(), self.pool_delay.as_millis(), self.distance.as_millis(), self.rate) } // TRACE
+    pub fn trace(&self) -> String {
+        format!(
+            "come {:.0} leave {:.0} best {:.0} q {:?} pool {:?} dist {:?} rate {:.0?}",
+            self.coming,
+            self.leaving,
+            self.most_leaving,
+            self.queue.as_millis(),
+            self.pool_delay.as_millis(),
+            self.distance.as_millis(),
+            self.rate
+        )
+    } // TRACE
     fn last_completed(&self) -> (Instant, usize) {
         *self.completed.back().expect("the last is kept")
     }

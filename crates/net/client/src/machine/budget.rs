@@ -45,6 +45,8 @@ pub(crate) enum Extra {
     Hedge,
     /// Its server has refused it, or is silent.
     Retry,
+    /// A retry on a further connection to a client's only address.
+    Redial,
     /// Its server seems gone for good. Every call must leave in the end, so these are only paced.
     Move,
     /// The same for a subscription. Other calls pile up in an outage, but a wallet has only one of these.
@@ -93,7 +95,7 @@ impl Budget {
         let limit = self.reserve + LIMIT_IN_SECONDS_OF_CALLS * self.recent_calls;
         let (used, limit) = match extra {
             Extra::Hedge => (&mut self.debt, limit / 2.0),
-            Extra::Retry => (&mut self.debt, limit),
+            Extra::Retry | Extra::Redial => (&mut self.debt, limit),
             Extra::Move => (&mut self.recent_moves, limit / 2.0 + MOVES_A_SECOND),
             Extra::Resubscribe => (&mut self.recent_resubscriptions, RESUBSCRIPTIONS_A_SECOND),
             Extra::Packet => (&mut self.packets_owed, SPARE_PACKETS),

@@ -38,14 +38,15 @@ impl Hush {
         match extra {
             Extra::Hedge | Extra::Resubscribe => true,
             Extra::Retry | Extra::Move | Extra::Packet => now >= self.packets.next_at,
-            // Its datagrams have just passed, so the silence is not its network's.
+            // A gateway has just been heard, so the silence is neither a hung one's nor the network's.
+            Extra::Redial => now >= self.full_until,
             Extra::Dial => now >= self.dials.next_at.max(self.full_until),
         }
     }
 
     pub fn handle_sent(&mut self, now: Duration, extra: Extra, rng: &mut impl Rng) {
         let (pace, quick, first, longest) = match extra {
-            Extra::Hedge | Extra::Resubscribe => return,
+            Extra::Hedge | Extra::Resubscribe | Extra::Redial => return,
             Extra::Retry | Extra::Move | Extra::Packet => {
                 let quick = if now < self.full_until {
                     1

@@ -8,6 +8,7 @@ use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP, STALL};
 use super::{
     black_hole::BlackHole,
     link::{LINGER, steady_limit},
+    pings::Pings,
 };
 
 /// Any network carries a datagram of this size, so a reply that fits shows nothing of larger ones.
@@ -56,6 +57,7 @@ pub(super) struct Memory {
     /// When a gateway was first late, if none has been heard since.
     pub silent_since: Option<Duration>,
     pub black_hole: BlackHole,
+    pub pings: Pings,
     /// From any gateway.
     pub datagram_heard_at: Option<Duration>,
     /// When a request by datagram was first missed, if none has arrived since.
@@ -78,6 +80,7 @@ impl Memory {
             may_meet_balancers: false,
             silent_since: None,
             black_hole: BlackHole::default(),
+            pings: Pings::default(),
             datagram_heard_at: None,
             requests_missed_since: None,
             unheard_requests: BTreeSet::new(),

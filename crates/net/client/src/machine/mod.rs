@@ -13,6 +13,7 @@ mod io;
 mod link;
 mod memory;
 mod patience;
+mod pings;
 mod ranking;
 mod servers;
 mod status;
@@ -157,6 +158,7 @@ impl Machine {
     /// Says whether somebody is waiting for a note. Each subscription is then kept at two gateways.
     pub fn expect_money(&mut self, now: Duration, expects: bool) {
         if mem::replace(&mut self.servers.expects_money, expects) != expects {
+            self.servers.memories[0].pings.handle_news();
             self.at(now, |machine| {
                 machine
                     .servers
@@ -171,7 +173,9 @@ impl Machine {
     /// Says that the phone woke or changed network. Every connection is checked at once.
     pub fn woke(&mut self, now: Duration) {
         self.at(now, |Self { servers, .. }| {
-            (servers.memories.iter_mut()).for_each(|it| it.datagram_heard_at = None);
+            for it in &mut servers.memories {
+                (it.datagram_heard_at, it.pings) = Default::default();
+            }
             servers.common.hush.end();
             servers.change_all(|_, link| link.state.woke(link.now));
         });
@@ -419,11 +423,12 @@ impl Machine {
         let (servers, now) = (&self.servers, self.servers.now());
         let twins = (self.subscriptions(server))
             .map(|id| self.deliveries[&id].twin_heard_at(servers, server));
+        let period = servers.memory(server).pings.period(EXPECTING_PING);
         match twins.min().flatten() {
             Some(twin) if Some(twin) > servers.state(server).and_then(|it| it.heard_at) => {
-                twin + EXPECTING_PING
+                twin + period
             }
-            Some(_) => now + EXPECTING_PING,
+            Some(_) => now + period,
             None => now,
         }
     }

@@ -17,7 +17,7 @@ use tally_timing::{
 };
 
 /// What the servers take over a calm payment: its proof, and the wait for its block.
-const CALM_PAYMENT: Duration = PROOF.saturating_add(Duration::from_millis(125));
+pub(crate) const CALM_PAYMENT: Duration = PROOF.saturating_add(Duration::from_millis(125));
 /// A payment that has been held this long is worth a second proof, if the delay is its server's own.
 pub(crate) const OVERDUE: Duration = CALM_PAYMENT.saturating_mul(2);
 /// A well gateway answers by this time whatever the delay, if only with "accepted".

@@ -142,7 +142,10 @@ impl Servers {
     }
 
     pub fn spend(&mut self, extra: Extra) -> bool {
-        self.common.spend(extra)
+        let trusts = self
+            .phone()
+            .is_some_and(|it| it.trusts_datagrams(self.now()));
+        self.common.spend(extra, trusts)
     }
 
     /// When `server` last refused a call, if that was lately.

@@ -11,7 +11,7 @@ use tally_api::{
     datagram::{Condition, Kind, MAX_PACKET_BYTES, Packet},
 };
 use tally_client::{
-    Client, Gateways, Learned,
+    Client, Gateways,
     sockets::{Datagrams, Sockets, Stream, System},
 };
 use tally_node::testing::{Conditions, Proxy, loopback_listener};
@@ -90,40 +90,25 @@ async fn a_stutter_copies_few_of_the_calls_that_wait_and_a_long_silence_moves_th
 }
 
 #[tokio::test]
-async fn a_phone_that_is_told_to_wait_does_so_three_times_before_it_shakes_hands() {
+async fn a_phone_that_is_told_to_wait_hands_the_pause_to_its_caller_and_shakes_no_hands() {
     let network = Network::serve([Script::Holds]).await;
     let (_takes_connections, address) = loopback_listener();
     let door = UdpSocket::bind(&address).await.unwrap();
     let gateways = Gateways::new(&network.authority, &[address], &network.keys).unwrap();
     let learned = serde_json::json!({ "round_trip_ms": 600 });
-    let phone = Client::phone(
-        &gateways,
-        serde_json::from_value::<Learned>(learned).unwrap(),
-    );
-    phone.send(payment(900), drop);
-
-    let (mut requests, mut space) = (Vec::new(), [0; MAX_PACKET_BYTES]);
-    while requests.len() < 4 {
+    let phone = Client::phone(&gateways, serde_json::from_value(learned).unwrap());
+    let turn_away = async {
+        let mut space = [0; MAX_PACKET_BYTES];
         let (length, from) = door.recv_from(&mut space).await.unwrap();
-        assert_eq!(gateways.take_traffic().handshakes, 0);
         let packet = Packet::decode(&space[..length]).unwrap();
         let wait = packet.wait(Condition::default(), Duration::from_secs(60));
-        requests.extend(wait.is_some().then(Instant::now));
-        let alive = Packet {
-            kind: Kind::UseSession,
-            ..packet
-        };
-        door.send_to(&wait.unwrap_or(alive.encode()), from)
-            .await
-            .unwrap();
-    }
-    for [before, after] in requests.array_windows() {
-        assert!((500..1100).contains(&(*after - *before).as_millis()));
-    }
-    eventually("it tries a session", || {
-        gateways.take_traffic().handshakes > 0
-    })
-    .await;
+        door.send_to(&wait.unwrap(), from).await.unwrap();
+    };
+    let (reply, ()) = tokio::join!(crate::servers::send(&phone, payment(900)), turn_away);
+    let pause = reply.into_response().unwrap_err().retry_after();
+    assert_eq!(pause, Duration::from_secs(30));
+    let traffic = gateways.take_traffic();
+    assert_eq!((traffic.calls, traffic.handshakes), (1, 0));
 }
 
 #[tokio::test]

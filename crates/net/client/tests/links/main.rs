@@ -12,3 +12,4 @@ mod one_failure;
 mod paths;
 mod servers;
 mod slow;
+mod stored;

@@ -11,7 +11,7 @@ const RIVALS: [(&str, Patience); 2] = [("0.6.0", RELEASED), ("today", Patience::
 #[ignore = "it only prints"]
 fn calm_loss_and_dead_gateways() {
     type Scene = (&'static str, Errand, u32, fn(&mut Setting));
-    let scenes: [Scene; 13] = [
+    let scenes: [Scene; 19] = [
         ("calm", Errand::Pay, 1, |_| ()),
         ("calm, claim", Errand::Claim, 1, |_| ()),
         ("calm, read", Errand::Read(900), 1, |_| ()),
@@ -25,6 +25,20 @@ fn calm_loss_and_dead_gateways() {
         }),
         ("radio asleep, 50%", Errand::Pay, 200, |it| {
             it.radio = (0.5, ms(260))
+        }),
+        ("stalls of 100 ms", Errand::Pay, 1, |it| it.stall = ms(100)),
+        ("stalls of 200 ms", Errand::Pay, 1, |it| it.stall = ms(200)),
+        ("slow blocks, 50 ms", Errand::Pay, 1, |it| {
+            it.commit_tail = ms(50)
+        }),
+        ("slow blocks, 130 ms", Errand::Pay, 1, |it| {
+            it.commit_tail = ms(130)
+        }),
+        ("slow blocks, 300 ms", Errand::Pay, 1, |it| {
+            it.commit_tail = ms(300)
+        }),
+        ("a region gone, near", Errand::Pay, 1, |it| {
+            (it.dead.0, it.round_trip_ms) = (|it| it % 3 == 0, 30..70)
         }),
         ("a region gone", Errand::Pay, 1, |it| {
             it.dead.0 = |it| it % 3 == 0

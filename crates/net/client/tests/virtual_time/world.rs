@@ -65,6 +65,10 @@ pub struct Setting {
     pub read_time: Duration,
     /// From a block's close to its receipts.
     pub commit_time: Duration,
+    /// The mean of a further, exponential time that each payment takes.
+    pub commit_tail: Duration,
+    /// Once a second, each gateway reads nothing for up to this long.
+    pub stall: Duration,
 }
 
 impl Default for Setting {
@@ -81,6 +85,8 @@ impl Default for Setting {
             capacity: (Duration::ZERO, Duration::MAX),
             read_time: ms(5),
             commit_time: ms(80),
+            commit_tail: Duration::ZERO,
+            stall: Duration::ZERO,
         }
     }
 }
@@ -363,6 +369,14 @@ impl World {
         (self.setting.dead.0)(gateway) && self.now >= EPOCH + self.setting.dead.1
     }
 
+    fn end_of_stall(&self, gateway: usize) -> Option<Duration> {
+        let second = self.now.as_secs();
+        let mut rng = StdRng::seed_from_u64(second << 8 | gateway as u64);
+        let start = Duration::from_secs(second) + ms(rng.random_range(0..800));
+        let stall = start..start + self.setting.stall.mul_f64(rng.random());
+        stall.contains(&self.now).then_some(stall.end)
+    }
+
     /// Runs `event` once the gateway has got to it. Only a session's bytes wait in a queue that is full.
     fn reach(
         &mut self,
@@ -376,6 +390,7 @@ impl World {
         self.at(arrival, move |world| {
             let (each, longest) = world.setting.capacity;
             let start = world.gateways[gateway].busy_until.max(world.now - BURST);
+            let start = world.end_of_stall(gateway).unwrap_or(start);
             if !world.is_dead(gateway) && (is_tcp || start.saturating_sub(world.now) <= longest) {
                 world.gateways[gateway].busy_until = start + each * cost;
                 world.at(start, event);
@@ -477,7 +492,10 @@ impl World {
         reply: impl FnOnce(&mut Self, ReplyBody) + 'static,
     ) {
         let proved_ms = (self.now + tally_timing::PROOF).as_millis() as u64;
-        let committed = ms(proved_ms.next_multiple_of(BLOCK_MS)) + self.setting.commit_time;
+        let mut committed = ms(proved_ms.next_multiple_of(BLOCK_MS)) + self.setting.commit_time;
+        if !self.setting.commit_tail.is_zero() {
+            committed += (self.setting.commit_tail).mul_f64(-(1.0 - self.rng.random::<f64>()).ln());
+        }
         let (dies, record) = ((self.setting.dead.0)(gateway), &mut self.taps[tap]);
         let (at, bytes) = match record.errand {
             Errand::Read(bytes) => (self.now + self.setting.read_time, bytes),

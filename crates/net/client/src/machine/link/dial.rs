@@ -205,8 +205,10 @@ impl Dial {
 
     fn shake_hands(&mut self, link: &mut Scope, socket: Socket) {
         // A frozen gateway's system still takes connections. That is no sign of life to a phone
-        // whose datagrams get through to others.
-        if !(link.memory.heard_datagram_within(link.now, LINGER) && link.state.has_datagrams) {
+        // whose datagrams get through to others, or did when it last tried.
+        let passes = link.memory.heard_datagram_within(link.now, LINGER)
+            || (link.common.patience.hushes && link.trusts_datagrams());
+        if !(passes && link.state.has_datagrams) {
             link.progress();
         }
         let since = link.now;

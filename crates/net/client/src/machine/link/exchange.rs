@@ -473,6 +473,9 @@ impl Request {
             _ => link.now + round_trip / 4 + HICCUP / 2,
         };
         let told = packet.payment_time().filter(|_| wait == Wait::SmallPayment);
+        if let Some(usual) = told.filter(|_| patience.is_frugal) {
+            link.state.expect_receipt(call.id, usual);
+        }
         let receipt_due =
             told.map(|it| link.now + (it + RECEIPT_SLACK).min(patience.longest_payment));
         let later = match self.is_held {

@@ -294,6 +294,9 @@ impl Link {
         if received.has_pong
             && let Some(round_trip) = liveness.handle_pong(link.now)
         {
+            if link.common.patience.hushes && !liveness.is_late {
+                link.memory.pings.handle_pong(round_trip);
+            }
             link.memory.observe(round_trip);
         }
         liveness.read(received.bytes, received.last);

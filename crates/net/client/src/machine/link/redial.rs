@@ -40,7 +40,7 @@ impl Redial {
 
     pub fn handle_timeout(&mut self, link: &mut Scope) {
         self.next_turn = Some(link.now + self.stagger);
-        if self.attempts.len() < MOST_AT_ONCE && link.spend(Extra::Retry) {
+        if self.attempts.len() < MOST_AT_ONCE && link.spend(Extra::Redial) {
             let after_silence = true;
             self.attempts.push(link.open(|socket| Output::Dial {
                 socket,

@@ -6,7 +6,11 @@ use rand::{RngExt, rngs::StdRng};
 use tally_api::{Cause, Refusal, ReplyBody, datagram::Packet};
 use tally_timing::{HICCUP, READING_LIFE, RETRY_PAUSE, backoff};
 
-use super::{Caller, State, liveness::HEDGE};
+use super::{
+    Caller, State,
+    liveness::{HEDGE, Urgency},
+    state::Idling,
+};
 use crate::machine::{
     CallId, Output, Patience, Socket,
     budget::{Budget, Extra},
@@ -31,10 +35,12 @@ pub(in crate::machine) struct Common {
 }
 
 impl Common {
-    /// Returns whether it may be sent.
-    pub fn spend(&mut self, extra: Extra) -> bool {
-        let may = self.hush.allows(self.now, extra) && self.budget.spend(self.now, extra);
-        if may && self.patience.hushes {
+    /// Returns whether it may be sent. A phone that does not trust datagrams expects no answer to them.
+    pub fn spend(&mut self, extra: Extra, trusts_datagrams: bool) -> bool {
+        let hushes = self.patience.hushes && trusts_datagrams;
+        let may =
+            (!hushes || self.hush.allows(self.now, extra)) && self.budget.spend(self.now, extra);
+        if may && hushes {
             self.hush.handle_sent(self.now, extra, &mut self.rng);
         }
         may
@@ -102,7 +108,19 @@ impl Scope<'_> {
 
     /// Whether the client's budget allows it. What a link does with no delivery in flight is free.
     pub(super) fn spend(&mut self, extra: Extra) -> bool {
-        !self.state.has_a_delivery() || self.common.spend(extra)
+        !self.state.has_a_delivery() || self.common.spend(extra, self.trusts_datagrams())
+    }
+
+    /// `None` if the server owes nothing.
+    pub(super) fn owed(&self) -> Option<Urgency> {
+        match self.state.owed()? {
+            Urgency::Listener if self.memory.pings.are_too_many() => Some(Urgency::Background),
+            urgency => Some(urgency),
+        }
+    }
+
+    pub(super) fn idling(&self) -> Idling {
+        self.state.idling(&self.memory.pings)
     }
 
     /// When the last of so many `unanswered` packets is taken for lost. Each further one gets longer,
@@ -144,6 +162,9 @@ impl Scope<'_> {
         self.common.hush.end();
         self.state.hear(self.now);
         for (id, reply) in replies {
+            if !matches!(reply, ReplyBody::Refusal(_)) {
+                self.memory.pings.handle_news();
+            }
             match self.state.land(id, &reply) {
                 Some(Caller::Direct) => self.answer(id, reply),
                 Some(Caller::Delivery { id, .. }) => self.notify(Notice::Answered(id, reply)),

@@ -11,12 +11,17 @@ use super::{
     SILENT,
     liveness::{Liveness, Urgency},
 };
-use crate::machine::{CallId, Message, Patience, io::Place, ranking::OVERDUE};
+use crate::machine::{
+    CallId, Message, Patience,
+    io::Place,
+    pings::Pings,
+    ranking::{CALM_PAYMENT, OVERDUE},
+};
 
 const MAX_CALLS_IN_FLIGHT: usize = 1 << 18;
 /// A phone keeps an unused session, or its trust that UDP gets through, for this long.
 pub(in crate::machine) const LINGER: Duration = SLOWEST_ROUND_TRIP.saturating_mul(10);
-/// A phone that expects money pings this often, on each of its two connections in turn. One covers
+/// A phone that expects money at first pings this often, on each of its two connections in turn. One covers
 /// the other's gateway, so this is for a router that forgets both, which may cost 6 s in all.
 pub(in crate::machine) const EXPECTING_PING: Duration = Duration::from_millis(3500);
 /// The same while it waits for a payment's outcome, which it does at one gateway only.
@@ -97,6 +102,8 @@ struct Flight {
     wait: Wait,
     /// Its time counts from then.
     since: Duration,
+    /// It is overdue that much later.
+    excused: Duration,
     /// It has gone out on the session.
     is_written: bool,
     /// It has gone out, on the session or in a datagram.
@@ -283,6 +290,7 @@ impl State {
             caller,
             wait,
             since: now,
+            excused: Duration::ZERO,
             is_written: false,
             is_sent: false,
         };
@@ -462,7 +470,7 @@ impl State {
     pub fn next_overdue(&mut self, now: Duration, on_the_way: Duration) -> Option<(u64, Duration)> {
         for (&id, flight) in self.flights.range(self.first_in_time..) {
             self.first_in_time = id;
-            let held = (now - flight.since).saturating_sub(on_the_way);
+            let held = (now - flight.since).saturating_sub(on_the_way + flight.excused);
             if held < OVERDUE {
                 break;
             }
@@ -473,6 +481,15 @@ impl State {
             }
         }
         None
+    }
+
+    /// Its gateway takes `usual` over nearly all payments. A copy would first have to be proved, and could
+    /// not be ahead of one that ends by then.
+    pub(super) fn expect_receipt(&mut self, id: u64, usual: Duration) {
+        if usual <= OVERDUE + CALM_PAYMENT {
+            let excused = (usual + usual / 8).saturating_sub(OVERDUE);
+            self.flights.entry(id).and_modify(|it| it.excused = excused);
+        }
     }
 
     /// No payment is overdue any sooner.
@@ -521,13 +538,15 @@ impl State {
             && (!self.is_up() || self.is_writing || self.liveness.is_in_transfer())
     }
 
-    pub(super) fn idling(&self) -> Idling {
+    pub(super) fn idling(&self, pings: &Pings) -> Idling {
         let (time, takes_turns) = if self.on_demand && self.flights.is_empty() {
             (LINGER, false)
+        } else if self.flights.is_empty() {
+            (pings.period(self.idle_ping), false)
         } else if self.waiting[Wait::Outcome as usize] > 0 {
             (self.idle_ping.min(OUTCOME_PING), false)
         } else if self.expects_money {
-            (self.idle_ping.min(EXPECTING_PING), true)
+            (pings.period(self.idle_ping.min(EXPECTING_PING)), true)
         } else {
             (self.idle_ping, false)
         };

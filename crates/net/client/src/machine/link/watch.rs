@@ -52,9 +52,9 @@ pub(super) enum IdleStep {
 
 impl Watch {
     pub fn advance(&mut self, link: &mut Scope) {
-        let owed = link.state.owed();
+        let owed = link.owed();
         match *self {
-            Self::Idle { plan, .. } if owed.is_none() && plan == link.state.idling() => {}
+            Self::Idle { plan, .. } if owed.is_none() && plan == link.idling() => {}
             Self::Starting | Self::Idle { .. } if owed.is_none() => {
                 self.stop(link);
                 *self = idle(link);
@@ -127,6 +127,9 @@ impl Watch {
             }
             IdleStep::BeforePing if link.state.end_idling(link.now) => {
                 *self = Self::Starting;
+                if link.common.patience.is_frugal {
+                    link.memory.pings.handle_sent();
+                }
                 link.notify(Notice::Pings);
             }
             IdleStep::BeforePing => return ControlFlow::Break(None),
@@ -141,7 +144,7 @@ impl Watch {
             *missed = if is_answered { 0 } else { *missed + 1 };
             // Or the change of plan would begin the rest anew, with no ping.
             let plan = Idling {
-                probes: link.state.idling().probes,
+                probes: link.idling().probes,
                 ..plan
             };
             let until = link.now + PROBE_AFTER * u32::from(is_answered);
@@ -164,7 +167,7 @@ impl Watch {
 }
 
 fn idle(link: &Scope) -> Watch {
-    let plan = link.state.idling();
+    let plan = link.idling();
     let (step, time) = match plan.probes && link.memory.trusts_probes() {
         true => (IdleStep::BeforeProbe, PROBE_AFTER),
         false => (last_step(plan), plan.time),
@@ -182,7 +185,7 @@ fn last_step(plan: Idling) -> IdleStep {
 
 /// Only a phone naps. Other links are few and busy, and judge their reads at every check.
 fn begin_nap(link: &mut Scope) -> Option<Watch> {
-    let urgency = link.state.owed().filter(|_| link.state.on_demand)?;
+    let urgency = link.owed().filter(|_| link.state.on_demand)?;
     let (longest, round_trip) = (
         link.state.time_to_overdue(link.now),
         link.memory.round_trip(),
@@ -192,15 +195,17 @@ fn begin_nap(link: &mut Scope) -> Option<Watch> {
 }
 
 fn check(link: &mut Scope) -> Verdict {
-    let (now, state) = (link.now, &mut *link.state);
+    let (now, owed, state) = (link.now, link.owed(), &mut *link.state);
+    let was_late = state.liveness.is_late;
     state.liveness.probes_rarely = state.has_only_held_datagrams();
-    let verdict = match state
-        .liveness
-        .check(now, state.owed(), link.memory.round_trip())
-    {
+    let verdict = match state.liveness.check(now, owed, link.memory.round_trip()) {
         Verdict::Dead if state.is_resolving => Verdict::Late,
         verdict => verdict,
     };
+    let is_listening = state.owed() == Some(Urgency::Listener);
+    if verdict == Verdict::Late && !was_late && is_listening && link.common.patience.hushes {
+        link.memory.pings.handle_late();
+    }
     match verdict {
         Verdict::Late => report_silence(link),
         Verdict::Waiting => link.notify(Notice::Alive),

@@ -1,0 +1,306 @@
+//! What one client sends to gateways that are full, silent or idle.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::{SeedableRng, rngs::StdRng};
+use tally_api::{
+    Call, CallBody, Cause, Refusal, ReplyBody,
+    datagram::{Class, Condition, Kind, LONGEST_PAUSE, Packet},
+    pb,
+};
+use tally_client::{
+    Patience,
+    machine::{Heard, Known, Machine, Output, Received},
+};
+
+use crate::world::{RELEASED, ms};
+
+const ROUND_TRIP: Duration = ms(100);
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+type Input = Box<dyn FnOnce(&mut Machine, Duration)>;
+
+/// The system of every gateway takes connections.
+struct Scene {
+    machine: Machine,
+    now: Duration,
+    /// What gateways answer to a request.
+    pause: Option<Duration>,
+    /// How long they take over a handshake or a ping, if they answer.
+    session_delay: Option<Duration>,
+    inputs: VecDeque<(Duration, Input)>,
+    datagrams: Vec<(Duration, Class)>,
+    dials: Vec<Duration>,
+    pings: Vec<Duration>,
+    refusals: Vec<Refusal>,
+}
+
+impl Scene {
+    fn of(machine: Machine) -> Self {
+        Self {
+            machine,
+            now: Duration::ZERO,
+            pause: None,
+            session_delay: None,
+            inputs: VecDeque::new(),
+            datagrams: Vec::new(),
+            dials: Vec::new(),
+            pings: Vec::new(),
+            refusals: Vec::new(),
+        }
+    }
+
+    fn phone(seed: u64, patience: Patience) -> Self {
+        let known = Known {
+            round_trip: Some(ROUND_TRIP),
+            udp_is_sure: true,
+            has_directory: true,
+            ..Known::default()
+        };
+        let rng = StdRng::seed_from_u64(seed);
+        Self::of(Machine::phone(Duration::ZERO, 6, patience, known, rng))
+    }
+
+    fn later(&mut self, delay: Duration, input: impl FnOnce(&mut Machine, Duration) + 'static) {
+        let at = self.now + ROUND_TRIP + delay;
+        let place = self.inputs.partition_point(|it| it.0 <= at);
+        self.inputs.insert(place, (at, Box::new(input)));
+    }
+
+    /// Sends `call` again after each refusal's pause, as a wallet would.
+    fn insist(&mut self, call: &CallBody, until: Duration) {
+        loop {
+            while let Some(output) = self.machine.poll_output() {
+                self.carry_out(output, call);
+            }
+            let input = self.inputs.front().map(|it| it.0);
+            let next = input.into_iter().chain(self.machine.poll_timeout()).min();
+            self.now = next.map_or(until, |it| it.min(until)).max(self.now);
+            if self.now == until {
+                return;
+            }
+            match self.inputs.pop_front_if(|it| it.0 <= self.now) {
+                Some((_, input)) => input(&mut self.machine, self.now),
+                None => self.machine.handle_timeout(self.now),
+            }
+        }
+    }
+
+    fn play(mut self, call: &CallBody, until: Duration) -> Self {
+        self.machine.send(self.now, call.clone());
+        self.insist(call, until);
+        self
+    }
+
+    fn carry_out(&mut self, output: Output, call: &CallBody) {
+        let now = self.now;
+        match output {
+            Output::Answer(_, ReplyBody::Refusal(refusal)) => {
+                let call = call.clone();
+                self.later(refusal.retry_after(), |it, now| _ = it.send(now, call));
+                self.refusals.push(refusal);
+            }
+            Output::Bind(socket) => self.machine.handle_bound(now, socket),
+            Output::Request {
+                socket,
+                number,
+                copy,
+                ..
+            } => {
+                let request = Packet {
+                    kind: Kind::Request,
+                    call: number,
+                    copy,
+                    index: 0,
+                    count: 1,
+                    part: &[0; 100],
+                };
+                self.datagrams.push((now, request.class()));
+                if let Some(wait) =
+                    (self.pause).and_then(|it| request.wait(Condition::default(), it))
+                {
+                    self.later(Duration::ZERO, move |it, now| {
+                        it.handle_packet(now, socket, &Packet::decode(&wait).unwrap())
+                    });
+                }
+            }
+            Output::Probe { .. } => self.datagrams.push((now, Class::Unknown)),
+            Output::Dial { socket, .. } => {
+                self.dials.push(now);
+                self.later(Duration::ZERO, move |it, now| {
+                    it.handle_connected(now, socket)
+                });
+            }
+            Output::ShakeHands { socket, .. } if let Some(delay) = self.session_delay => {
+                self.later(delay, move |it, now| it.handle_secured(now, socket));
+            }
+            Output::Writable(socket) => {
+                while let Some(message) = self.machine.poll_message(now, socket) {
+                    self.pings.extend(message.ping.then_some(now));
+                    let pong = Received {
+                        bytes: 27,
+                        last: Heard::Message,
+                        has_pong: true,
+                        replies: Vec::new(),
+                    };
+                    if let Some(delay) = self.session_delay.filter(|_| message.ping) {
+                        self.later(delay, move |it, now| it.handle_received(now, socket, pong));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn prove(change: fn(&mut pb::ProveRequest)) -> CallBody {
+    let mut request = pb::ProveRequest {
+        sealed_witness: vec![5; 900].into(),
+        patience_ms: 8000,
+        ..Default::default()
+    };
+    change(&mut request);
+    CallBody::Prove(request)
+}
+
+fn subscription() -> CallBody {
+    CallBody::GetNotes(pb::GetNotesRequest {
+        wait_ms: 3_600_000,
+        ..Default::default()
+    })
+}
+
+fn count_within(times: &[Duration], from: u64, to: u64) -> usize {
+    let span = seconds(from)..seconds(to);
+    times.iter().filter(|it| span.contains(it)).count()
+}
+
+#[test]
+fn a_phone_sends_nothing_in_a_pause_and_then_says_that_it_has_waited() {
+    let mut scene = Scene::phone(0, Patience::PHONE);
+    scene.pause = Some(seconds(20));
+    let scene = scene.play(&prove(|_| ()), seconds(59));
+    let sent = Vec::from_iter(scene.datagrams.iter().map(|it| (it.0.as_secs(), it.1)));
+    let later = Class::Background;
+    assert_eq!(sent, [(0, Class::Payment), (20, later), (40, later)]);
+    assert_eq!(scene.dials, []);
+    assert!(
+        scene
+            .refusals
+            .iter()
+            .all(|it| it.cause() == Cause::PoolFull)
+    );
+}
+
+#[test]
+fn claims_and_voids_say_that_they_can_wait_and_cancels_do_not() {
+    let calls = [
+        (Call::TIP.at_least(0).into(), Class::Question),
+        (prove(|it| it.anchor_height = Some(1)), Class::Payment),
+        (prove(|it| it.patience_ms = 0), Class::Payment),
+        (prove(|it| it.is_void = Some(true)), Class::Background),
+        (
+            prove(|it| (it.patience_ms, it.anchor_height) = (0, Some(1))),
+            Class::Background,
+        ),
+    ];
+    for (call, class) in calls {
+        let scene = Scene::phone(0, Patience::PHONE).play(&call, ms(50));
+        assert_eq!(scene.datagrams, [(Duration::ZERO, class)]);
+    }
+}
+
+/// Anybody on the path can forge a `Wait`, of any length.
+#[test]
+fn pauses_keep_a_phone_from_a_session_for_a_bounded_time() {
+    for pause in [ms(1), seconds(1), seconds(29), seconds(600)] {
+        let mut scene = Scene::phone(0, Patience::PHONE);
+        scene.pause = Some(pause);
+        let scene = scene.play(&prove(|_| ()), seconds(100));
+        assert!(
+            scene
+                .refusals
+                .iter()
+                .all(|it| it.retry_after() <= LONGEST_PAUSE)
+        );
+        assert!(scene.dials[0] < 3 * LONGEST_PAUSE, "{pause:?}");
+    }
+}
+
+#[test]
+fn a_phone_that_hears_nothing_sends_under_half_of_what_it_did_but_never_gives_up() {
+    for seed in 0..50 {
+        let [today, released] = [Patience::PHONE, RELEASED]
+            .map(|it| Scene::phone(seed, it).play(&prove(|_| ()), seconds(60)));
+        // A handshake costs a gateway three datagrams' work.
+        let cost = |it: &Scene| it.datagrams.len() + 3 * it.dials.len();
+        assert!(2 * cost(&today) < cost(&released), "seed {seed}");
+        assert!(today.datagrams[1].0 < ROUND_TRIP + ms(60));
+        for [before, after] in today.datagrams.array_windows() {
+            assert!(
+                after.0 - before.0 < ms(4600),
+                "seed {seed}: {:?}",
+                today.datagrams
+            );
+        }
+    }
+}
+
+fn listener(patience: Patience) -> Scene {
+    let mut scene = Scene::phone(0, patience);
+    scene.session_delay = Some(Duration::ZERO);
+    scene.machine.expect_money(Duration::ZERO, true);
+    scene
+}
+
+#[test]
+fn pings_that_find_nothing_grow_rare_until_the_phone_wakes() {
+    let mut scene = listener(Patience::PHONE).play(&subscription(), seconds(600));
+    assert!(count_within(&scene.pings, 0, 25) >= 7, "{:?}", scene.pings);
+    assert!(
+        (29..=30).contains(&count_within(&scene.pings, 300, 600)),
+        "{:?}",
+        scene.pings
+    );
+    scene.machine.woke(scene.now);
+    scene.insist(&subscription(), seconds(625));
+    assert!(
+        count_within(&scene.pings, 600, 625) >= 7,
+        "{:?}",
+        scene.pings
+    );
+    assert_eq!(scene.dials.len(), 2);
+}
+
+#[test]
+fn an_idle_back_end_soon_pings_each_gateway_only_every_ten_seconds() {
+    let rng = StdRng::seed_from_u64(0);
+    let machine = Machine::back_end(Duration::ZERO, 54, Patience::BACK_END, false, rng);
+    let mut scene = Scene::of(machine);
+    scene.session_delay = Some(Duration::ZERO);
+    scene.insist(&subscription(), seconds(300));
+    assert!(count_within(&scene.pings, 0, 5) >= 4 * 54);
+    assert!(count_within(&scene.pings, 200, 300) <= 10 * 54);
+}
+
+#[test]
+fn a_listener_whose_pings_are_answered_late_stops_dialling_and_pings_seldom() {
+    let costs = [Patience::PHONE, RELEASED].map(|patience| {
+        let mut scene = listener(patience).play(&subscription(), seconds(10));
+        // The delay wavers, so that no round trip which the phone has learned covers it.
+        for second in 11..=190 {
+            scene.session_delay = Some(ms(second * 7919 % 2500));
+            scene.insist(&subscription(), seconds(second));
+        }
+        let cost = [&scene.pings, &scene.dials].map(|it| count_within(it, 70, 190));
+        scene.session_delay = Some(Duration::ZERO);
+        scene.insist(&subscription(), seconds(600));
+        assert!(count_within(&scene.pings, 500, 600) >= 9);
+        cost
+    });
+    println!("pings and dials: {costs:?}");
+    let [[pings, dials], [old_pings, _]] = costs;
+    assert!(2 * pings < old_pings && dials == 0, "{costs:?}");
+}
