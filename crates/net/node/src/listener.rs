@@ -138,7 +138,9 @@ pub(crate) fn accept(
     admit: Admit,
     protocols: &[&[u8]],
 ) -> Result<mpsc::Receiver<Connection>> {
-    accept_resting(listener, head_starts, tls, admit, protocols, |_| Duration::ZERO)
+    accept_resting(listener, head_starts, tls, admit, protocols, |_| {
+        Duration::ZERO
+    })
 }
 
 /// The same, with each chore put off for as long as `rest` says.

@@ -233,7 +233,10 @@ impl Network {
                 return;
             };
             if stage == Stage::Cores && delivery.message.kind == Kind::Handshake {
-                self.hardware.get_mut(&node).expect("it has cores").handshakes += 1;
+                self.hardware
+                    .get_mut(&node)
+                    .expect("it has cores")
+                    .handshakes += 1;
             }
             match stage {
                 Stage::WayOut => self.travel(at, delivery),

@@ -77,7 +77,8 @@ impl<L: Copy + Ord, T> Station<L, T> {
         if let Some(line) = self.lines.get_mut(&name) {
             self.turns.remove(&(line.had, name));
             (line.is_held, line.had) = (is_held, line.had.max(self.level));
-            self.turns.extend((!is_held && !line.jobs.is_empty()).then_some((line.had, name)));
+            self.turns
+                .extend((!is_held && !line.jobs.is_empty()).then_some((line.had, name)));
         }
     }
 
@@ -96,7 +97,8 @@ impl<L: Copy + Ord, T> Station<L, T> {
         });
         if line.jobs.is_empty() {
             (line.had, line.filled_at) = (line.had.max(self.level), now);
-            self.turns.extend((!line.is_held).then_some((line.had, name)));
+            self.turns
+                .extend((!line.is_held).then_some((line.had, name)));
         }
         line.bytes += job.bytes;
         line.jobs.push_back(job);

@@ -99,7 +99,10 @@ impl Cores {
             false => (0, self.short_ticks.saturating_add(1)),
         };
         self.carried += NEWEST * (carried - self.carried);
-        if !is_closed && self.long_ticks < STANDING_TICKS && !(datagrams_wait && self.long_ticks >= 2) {
+        if !is_closed
+            && self.long_ticks < STANDING_TICKS
+            && !(datagrams_wait && self.long_ticks >= 2)
+        {
             return None;
         }
         self.capacity = match (is_closed, self.is_strained()) {

@@ -161,15 +161,15 @@ impl Delivery {
     ) -> Option<ReplyBody> {
         let copy = self.copies.iter().position(|it| it.server == server);
         let (now, copy) = (servers.now(), copy.map(|at| self.copies.remove(at)));
-        if let ReplyBody::Refusal(it) = &reply
-            && matches!(it.cause(), Cause::Overloaded | Cause::PoolFull)
-            && !it.is_queued
-            && self.wait == Wait::SmallPayment
-        {
-            servers.ranking.handle_shed_payment(now, server);
-            if servers.common.patience.hushes && Class::of(&self.body) == Class::Payment {
-                (servers.common.hush).handle_full_gateway(now, it.retry_after());
+        let is_payment = Class::of(&self.body) == Class::Payment;
+        match &reply {
+            ReplyBody::Refusal(it) if is_turned_away(it) => {
+                (servers.common.hush).handle_full_gateway(now, it.retry_after(), is_payment);
+                if self.wait == Wait::SmallPayment {
+                    servers.ranking.handle_shed_payment(now, server);
+                }
             }
+            _ => servers.common.hush.handle_answer(is_payment),
         }
         match reply {
             ReplyBody::Refusal(refusal) if refusal.cause().is_local_to_server() => {
@@ -215,7 +215,10 @@ impl Delivery {
         self.failed.push(server);
         self.refusal = Some(refusal);
         self.doubt_twins(servers);
-        self.go_on(servers, Charge::Free)
+        match servers.common.hush.is_on() {
+            true => self.go_on(servers, Charge::Budget(Extra::Move)),
+            false => self.go_on(servers, Charge::Free),
+        }
     }
 
     /// Called at each check for as long as the server is silent.
@@ -389,6 +392,7 @@ impl Delivery {
         racing: bool,
         among: Among,
     ) -> Copied {
+        let hush = servers.common.hush;
         if !charge.pay(servers) {
             return Copied::OverBudget;
         }
@@ -402,6 +406,7 @@ impl Delivery {
         if is_charged {
             servers.common.budget.refund();
         }
+        servers.common.hush = hush;
         Copied::NoServer
     }
 
@@ -505,4 +510,9 @@ impl Delivery {
             ranking.paid(now, winner.server, took);
         }
     }
+}
+
+/// A payment that is queued in the pool is refused only a promise.
+fn is_turned_away(refusal: &Refusal) -> bool {
+    matches!(refusal.cause(), Cause::Overloaded | Cause::PoolFull) && !refusal.is_queued
 }

@@ -11,23 +11,28 @@ use tally_timing::{RETRY_PAUSE, STALL, backoff};
 
 use super::budget::Extra;
 
-/// A copy, a repeat, and a probe of a third gateway.
+/// A copy, a repeat, and a probe of a third gateway. A phone that was told of an overload does without the last.
 const QUICK_EXTRAS: u32 = 3;
 /// With a round trip, a wallet still learns its outcome within 5 s of an outage's end.
 const LONGEST_PAUSE: Duration = RETRY_PAUSE.saturating_mul(2);
+/// Dials only find out whether the network blocks datagrams, so their pauses grow fourfold, up to this.
+const LONGEST_DIAL_PAUSE: Duration = STALL.saturating_mul(32);
 /// A wallet adds a pause of its own to a gateway's, and asks again within this.
 const RETURNS_WITHIN: Duration = RETRY_PAUSE.saturating_mul(3);
 
-#[derive(Default)]
+#[derive(Default, Clone, Copy)]
 pub(super) struct Hush {
     /// Since a gateway was last heard.
     packets: Pace,
     dials: Pace,
-    /// A gateway has said that it is full, and this is when the phone will have come back.
+    /// When the phone will be back from the last pause that a full gateway gave it, and how long that was.
     full_until: Duration,
+    told: Duration,
+    /// The same for its last payment.
+    refused_until: Duration,
 }
 
-#[derive(Default)]
+#[derive(Default, Clone, Copy)]
 struct Pace {
     sent: u32,
     next_at: Duration,
@@ -45,21 +50,25 @@ impl Hush {
     }
 
     pub fn handle_sent(&mut self, now: Duration, extra: Extra, rng: &mut impl Rng) {
-        let (pace, quick, first, longest) = match extra {
-            Extra::Hedge | Extra::Resubscribe | Extra::Redial => return,
+        match extra {
+            Extra::Hedge | Extra::Resubscribe | Extra::Redial => {}
             Extra::Retry | Extra::Move | Extra::Packet => {
-                let quick = if now < self.full_until {
-                    1
-                } else {
-                    QUICK_EXTRAS
-                };
-                (&mut self.packets, quick, RETRY_PAUSE, LONGEST_PAUSE)
+                let is_full = now < self.full_until;
+                self.packets.sent += 1;
+                let slow = (self.packets.sent + u32::from(is_full)).checked_sub(QUICK_EXTRAS);
+                if let Some(slow) = slow {
+                    // The answer that it has missed would most likely have given that pause again.
+                    let least = self.told * u32::from(is_full);
+                    let [first, longest] = [RETRY_PAUSE, LONGEST_PAUSE].map(|it| it.max(least));
+                    self.packets.next_at = now + backoff(first, longest, slow + 1, rng.random());
+                }
             }
-            Extra::Dial => (&mut self.dials, 1, STALL, 4 * STALL),
-        };
-        pace.sent += 1;
-        if let Some(slow) = pace.sent.checked_sub(quick) {
-            pace.next_at = now + backoff(first, longest, slow + 1, rng.random());
+            Extra::Dial => {
+                let doublings = 2 * self.dials.sent + 1;
+                self.dials.sent += 1;
+                self.dials.next_at =
+                    now + backoff(STALL, LONGEST_DIAL_PAUSE, doublings, rng.random());
+            }
         }
     }
 
@@ -68,12 +77,27 @@ impl Hush {
         (self.packets, self.dials) = Default::default();
     }
 
-    pub fn handle_full_gateway(&mut self, now: Duration, pause: Duration) {
-        self.full_until = now + pause + RETURNS_WITHIN;
+    pub fn is_on(&self) -> bool {
+        !self.packets.next_at.is_zero()
+    }
+
+    pub fn handle_full_gateway(&mut self, now: Duration, pause: Duration, is_payment: bool) {
+        (self.full_until, self.told) = (now + pause + RETURNS_WITHIN, pause);
+        if is_payment {
+            self.refused_until = self.full_until;
+        }
+    }
+
+    /// Any other answer shows that its gateway has room.
+    pub fn handle_answer(&mut self, is_payment: bool) {
+        self.full_until = Duration::ZERO;
+        if is_payment {
+            self.refused_until = Duration::ZERO;
+        }
     }
 
     /// Whether a payment that is sent now has been refused, or has met silence, before.
     pub fn has_waited(&self, now: Duration) -> bool {
-        now < self.full_until || self.packets.sent > QUICK_EXTRAS
+        now < self.refused_until || self.packets.sent > QUICK_EXTRAS
     }
 }

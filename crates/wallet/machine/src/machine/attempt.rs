@@ -145,6 +145,21 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// Every attempt before one that has committed has too, so none need wait to be sent again.
+    fn fetch_ancestors_receipts(&mut self) {
+        let (attempts, calls) = (self.work.chain.attempts.iter(), &self.work.calls);
+        let is_paused = |it: &Question| {
+            it.sent_at.is_none() && matches!(it.call, Call::Prove { .. } | Call::Submit { .. })
+        };
+        let paused: Vec<_> = (attempts.rev().skip_while(|it| it.receipt.is_none()))
+            .filter(|it| calls.on(Lane::Attempt(it.serial)).is_some_and(is_paused))
+            .map(|it| (it.serial, it.signed.intent.bytes().clone()))
+            .collect();
+        for (serial, intent) in paused {
+            self.ask(Lane::Attempt(serial), Call::Outcome { intent, wait_ms: 0 });
+        }
+    }
+
     /// The attempt has to wait. A hurried one that might not last makes way for one that will.
     fn fit_to_wait(&mut self, serial: Serial, expected: Duration) -> Option<&mut Attempt> {
         self.work.chain.quoted_wait = expected;
@@ -224,8 +239,6 @@ impl Step<'_> {
             question.ask_at = sent_at + HICCUP;
         }
         self.work.calls.put(question);
-        self.work.calls.cancel(Lane::Doubt(serial));
-        self.work.renew_doubt(serial);
         self.tell(match keys {
             Some(keys) => Event::Accepted { keys, expected },
             None => Event::Waiting { expected },
@@ -275,7 +288,8 @@ impl Step<'_> {
                     true => refusal.retry_after().min(RETRY_PAUSE / 2),
                     false => refusal.retry_after(),
                 };
-                self.shed(serial, question, hint);
+                self.work.calls.retry(self.now, question, hint);
+                self.fetch_ancestors_receipts();
                 self.consider_device(serial, Duration::ZERO, None);
             }
             cause if cause.is_temporary() => {

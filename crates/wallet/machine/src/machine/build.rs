@@ -349,7 +349,6 @@ impl Step<'_> {
             expected_at: None,
             promise_at: None,
             turned_away: false,
-            asks_left: super::doubts::ASKS,
             device: Device::Nothing,
             too_slow: false,
             receipt: None,

@@ -45,8 +45,6 @@ pub(super) enum Lane {
     /// Whether the chain still holds the block at this height.
     Check(u64),
     Attempt(Serial),
-    /// Whether another copy has committed, while the attempt waits to be sent again.
-    Doubt(Serial),
     /// Shows a gateway an intent that lost its nonce before it was signed.
     Loss,
     /// A reference block for the device's proof.

@@ -97,8 +97,6 @@ pub(super) struct Attempt {
     pub promise_at: Option<u64>,
     /// The pool has refused it, and has not taken it since.
     pub turned_away: bool,
-    /// How many more times it may ask for its outcome while it is kept away.
-    pub asks_left: u8,
     pub device: Device,
     pub too_slow: bool,
     /// It has committed, and the receipt of an ancestor is still on its way.
@@ -277,7 +275,6 @@ impl Work {
 
     pub fn end_calls(&mut self, serial: Serial) {
         self.calls.cancel(Lane::Attempt(serial));
-        self.calls.cancel(Lane::Doubt(serial));
         self.calls.cancel(Lane::Reference(serial));
     }
 }

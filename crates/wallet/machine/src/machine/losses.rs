@@ -72,9 +72,6 @@ impl Work {
                 self.checks.add(core.progress.notes_block);
             }
         }
-        if let Lane::Attempt(serial) = question.lane {
-            self.renew_doubt(serial);
-        }
         self.calls.retry(now, question, hint);
     }
 }

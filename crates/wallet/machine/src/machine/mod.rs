@@ -28,7 +28,6 @@ mod currency;
 mod dates;
 mod deferral;
 mod device;
-mod doubts;
 mod expiry;
 mod frozen;
 mod governing;
@@ -290,7 +289,7 @@ impl Wallet {
     pub fn attempt_of(&self, call: CallId) -> Option<IntentId> {
         let work = self.work.as_ref()?;
         match work.calls.get(call)?.lane {
-            Lane::Attempt(serial) | Lane::Doubt(serial) => Some(work.chain.get(serial)?.id()),
+            Lane::Attempt(serial) => Some(work.chain.get(serial)?.id()),
             _ => None,
         }
     }

@@ -229,7 +229,6 @@ impl<'a> Step<'a> {
             Lane::Probe => self.probe_answer(answer.try_into()?),
             Lane::Check(height) => self.check_answer(height, question, answer.try_into()?),
             Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),
-            Lane::Doubt(serial) => self.doubt_answer(serial, question, answer.try_into()?),
             Lane::Loss => Ok(()),
             Lane::Reference(serial) => self.reference_answer(serial, question, answer),
         }
@@ -244,7 +243,6 @@ impl<'a> Step<'a> {
             Lane::Attempt(serial) | Lane::Reference(serial)
                 if self.work.chain.get(serial).is_none() => {}
             Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
-            Lane::Doubt(serial) => self.ask_after(serial, &question),
             Lane::Probe | Lane::Loss => {}
             Lane::Check(height) => match self.check_refused(height, &refusal) {
                 Some(call) => self.retry(Question { call, ..question }, &refusal),

@@ -68,57 +68,24 @@ fn shed() -> Fate {
 }
 
 #[test]
-fn a_payment_that_is_kept_away_learns_within_four_seconds_that_another_copy_has_committed() {
-    for blocks_until_copy in [1, 30, 60, 80] {
+fn a_payment_that_is_kept_away_sends_nothing_and_learns_of_another_copy_as_its_pause_ends() {
+    for blocks_until_copy in [1, 30, 60, 79] {
         let mut world = World::new();
         let mut payer = world.device(0);
-        payer.spoil_attempts(usize::MAX, shed);
+        payer.spoil_attempts(1, shed);
         world.tap(&mut payer, "k", world.keys(1).address(), 5);
         world.run(blocks_until_copy, &mut [&mut payer]);
         let copy = payer.calls().into_iter().find(|it| is_attempt(it));
         world.chain.receive(copy.unwrap());
-        world.run(32, &mut [&mut payer]);
+        world.run(79 - blocks_until_copy, &mut [&mut payer]);
+        assert_eq!(route(&payer), "P");
+        assert!(is_attempt(payer.calls().last().unwrap()));
+        world.run(8, &mut [&mut payer]);
         assert!(
             matches!(payer.outcome("k"), Some(Ok(_))),
             "{blocks_until_copy}"
         );
     }
-}
-
-#[test]
-fn a_payment_that_is_kept_away_never_reads_from_below_the_answer_to_its_question() {
-    let mut world = World::new();
-    let mut payer = world.device(0);
-    payer.spoil_attempts(usize::MAX, shed);
-    world.tap(&mut payer, "k", world.keys(1).address(), 5);
-    world.run(32, &mut [&mut payer]);
-    assert!(matches!(payer.calls().last(), Some(Call::Outcome { .. })));
-    assert!(payer.progress().seen.height + 8 > world.chain.tip().height);
-}
-
-#[test]
-fn a_payment_that_is_kept_away_asks_three_times_and_again_only_after_a_call_is_lost() {
-    let mut world = World::new();
-    let mut payer = world.device(0);
-    let asks = |payer: &Device| {
-        let calls = payer.calls().into_iter();
-        calls
-            .filter(|it| matches!(it, Call::Outcome { .. }))
-            .count()
-    };
-    payer.spoil_attempts(usize::MAX, shed);
-    world.tap(&mut payer, "k", world.keys(1).address(), 5);
-    world.run(8 * 39, &mut [&mut payer]);
-    assert_eq!((asks(&payer), route(&payer).as_str()), (3, "PPPP"));
-
-    let mut is_first = true;
-    payer.network = Box::new(move |call| match call {
-        _ if !is_attempt(call) => Fate::Deliver,
-        _ if std::mem::take(&mut is_first) => Fate::LoseReply,
-        _ => shed(),
-    });
-    world.run(8 * 12, &mut [&mut payer]);
-    assert!(matches!(payer.outcome("k"), Some(Ok(_))));
 }
 
 #[test]
