@@ -188,10 +188,6 @@ impl Gate {
         self.0.lock().jobs.is_some()
     }
 
-    pub(crate) fn least_jobs(&self) -> f64 {
-        LEAST_JOBS / self.0.lock().scale
-    }
-
     pub(crate) fn sheds_jobs(&self, now: Instant) -> bool {
         self.sheds(
             now,

@@ -119,7 +119,6 @@ impl<C: Caller> Gateway<C> {
         let gate = &self.intake.gate;
         gate.tick(now, report);
         self.jobs.admission.rate.take_if(|_| !gate.meters_jobs());
-        self.jobs.admission.least_rate = gate.least_jobs();
         self.jobs.admission.sheds_payments = gate.sheds(now, &[Kind::Payments]);
         let is_open = gate.is_open();
         self.out.reads.set_calls_wait(!is_open);

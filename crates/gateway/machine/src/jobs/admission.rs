@@ -86,14 +86,14 @@ pub(crate) struct Admission {
     queue: Duration,
     /// The queue in each tick for which it has stood, newest first.
     standing: VecDeque<Duration>,
-    /// The part of the queue that stayed when next to nothing was let in, and so is only a long way.
+    /// The part of the queue that stayed when less was let in, and so is only a long way.
     distance: Duration,
-    shut_since: Option<Instant>,
+    /// Since when the queue has been too long, and of about this length.
+    steady: Option<(Instant, Duration)>,
     /// Ticks in a row with next to no queue, or a short one that does not grow.
     idle_ticks: u32,
-    /// The gate tells these: whether it refuses new payments, and what it lets in whatever the rate.
+    /// The gate is refusing new payments.
     pub sheds_payments: bool,
-    pub least_rate: f64,
     /// What to let in, and whether the queue is too long.
     pub rate: Option<(f64, bool)>,
 }
@@ -118,10 +118,9 @@ impl Admission {
             queue: Duration::ZERO,
             standing: VecDeque::new(),
             distance: Duration::ZERO,
-            shut_since: None,
+            steady: None,
             idle_ticks: 0,
             sheds_payments: false,
-            least_rate: 0.0,
             rate: None,
         }
     }
@@ -210,9 +209,11 @@ impl Admission {
         }
         self.rate = Some((rate, self.queue > allowed));
 
-        let is_shut = self.queue > wanted && (factor <= DEEPEST_CUT || rate <= self.least_rate);
-        self.shut_since = is_shut.then(|| self.shut_since.unwrap_or(now));
-        if self.shut_since.is_some_and(|at| now > at + 2 * queue) {
+        // Less gets in than leaves. A queue would shrink, so what stays the same is a long way.
+        let is_same = |it: &(Instant, Duration)| it.1.abs_diff(self.queue) < USUAL_WAY;
+        let steady = self.steady.filter(is_same).unwrap_or((now, self.queue));
+        self.steady = (self.queue > wanted + USUAL_WAY).then_some(steady);
+        if now > steady.0 + STALL {
             self.distance = queue;
         }
     }
