@@ -64,6 +64,7 @@ pub(super) struct Load {
     pub least: f64,
     /// The part of the calls that were `Submit`s.
     pub proved_share: f64,
+    pub sheds_payments: bool,
 }
 
 #[derive(Default)]
@@ -99,7 +100,9 @@ impl Cores {
         let waits = std::mem::take(&mut self.shortest).into_iter().flatten();
         let wait = waits.max().unwrap_or_default();
         let grew = wait.as_secs_f64() - std::mem::replace(&mut self.wait, wait).as_secs_f64();
-        let long_wait = LONG_WAIT.max(PROVED_QUEUE.mul_f64(load.proved_share.powi(2)));
+        // Only payments are worth a queue. What can wait must not keep one up, and so slow them.
+        let long_wait = LONG_WAIT / if is_closed && !load.sheds_payments { 3 } else { 1 };
+        let long_wait = long_wait.max(PROVED_QUEUE.mul_f64(load.proved_share.powi(2)));
         (self.long_ticks, self.short_ticks) = match wait > long_wait {
             true => (self.long_ticks + 1, 0),
             false => (0, self.short_ticks.saturating_add(1)),

@@ -119,8 +119,9 @@ mod tests {
         work: f64,
     }
 
-    /// The work a second that each flow gets in.
-    fn play(rng: &mut impl RngExt, rate: f64, flows: &[Flow]) -> Vec<f64> {
+    /// The work a second that each flow brings, and that it gets in.
+    fn play(rng: &mut impl RngExt, rate: f64, flows: &[Flow]) -> [Vec<f64>; 2] {
+        let mut wanted = vec![0.0; flows.len()];
         let start = Instant::now();
         let (mut meter, mut let_in) = (Meter::new(start, rate), vec![0.0; flows.len()]);
         for step in 0..(SECONDS / STEP.as_secs_f64()) as u32 {
@@ -135,6 +136,7 @@ mod tests {
             calls.shuffle(rng);
             for index in calls {
                 let flow = &flows[index];
+                wanted[index] += flow.work / SECONDS;
                 let sender = Client::Connection(flow.sender.unwrap_or_else(|| rng.random()));
                 if meter.has_room(start + STEP * step, flow.kind, Some(sender)) {
                     meter.charge(flow.kind, sender, flow.work);
@@ -142,7 +144,7 @@ mod tests {
                 }
             }
         }
-        let_in
+        [wanted, let_in]
     }
 
     #[test]
@@ -160,8 +162,7 @@ mod tests {
                     work,
                 }
             });
-            let let_in = play(&mut rng, rate, &flows);
-            let wanted = flows.each_ref().map(|it| it.calls * it.work);
+            let [wanted, let_in] = play(&mut rng, rate, &flows);
             let (all_in, all_wanted) = (let_in.iter().sum::<f64>(), wanted.iter().sum::<f64>());
             let bursts = Kind::COUNT as f64 * (BURST * rate + 8.0) / SECONDS;
             assert!(all_in <= rate + bursts, "seed {seed}");
@@ -186,7 +187,7 @@ mod tests {
             let mut flows = vec![flow(None, 100.0), flow(Some(0), 100.0)];
             let flooders = 1..=rng.random_range(1..8);
             flows.extend(flooders.map(|it| flow(Some(it), rng.random_range(4e3..2e4))));
-            let let_in = play(&mut rng, 4000.0, &flows);
+            let [_, let_in] = play(&mut rng, 4000.0, &flows);
             assert!(let_in[..2].iter().all(|it| *it > 93.0), "{let_in:?}");
             let even = 3800.0 / (flows.len() - 2) as f64;
             assert!(let_in[2..].iter().all(|it| *it < 1.3 * even), "{let_in:?}");

@@ -196,11 +196,7 @@ impl Gate {
     }
 
     pub(crate) fn sheds(&self, now: Instant, kinds: &[Kind]) -> bool {
-        let it = self.0.lock();
-        let mut times = kinds
-            .iter()
-            .filter_map(|kind| it.crowds[*kind as usize].refused_at);
-        times.any(|at| now < at + READING_LIFE)
+        self.0.lock().sheds(now, kinds)
     }
 
     pub(crate) fn totals(&self) -> [Totals; Kind::COUNT] {
@@ -227,6 +223,11 @@ impl Default for Gate {
 impl State {
     fn is_open(&self) -> bool {
         self.work.is_none() && self.jobs.is_none()
+    }
+
+    fn sheds(&self, now: Instant, kinds: &[Kind]) -> bool {
+        let mut times = (kinds.iter()).filter_map(|kind| self.crowds[*kind as usize].refused_at);
+        times.any(|at| now < at + READING_LIFE)
     }
 
     /// The pause, if the call is refused.
@@ -297,6 +298,7 @@ impl State {
             taken: (taken + span.chores) / seconds,
             payments: span.payments / seconds,
             least,
+            sheds_payments: self.sheds(now, &[Kind::Payments]),
             proved_share: span.proved_calls as f64 / span.calls.max(1) as f64,
         };
         let rate = self.cores.tick(load, self.work.is_some());

@@ -214,7 +214,7 @@ impl Admission {
         let steady = self.steady.filter(is_same).unwrap_or((now, self.queue));
         self.steady = (self.queue > wanted + USUAL_WAY).then_some(steady);
         if now > steady.0 + STALL {
-            self.distance = queue;
+            (self.distance, self.capacity) = (queue, self.most_leaving);
         }
     }
 
