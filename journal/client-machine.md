@@ -39,3 +39,14 @@ Three things changed.
 
 A link that is late is checked every 25 ms, on each gateway that the call has tried, and each check looks for another gateway. Our first overload in virtual time did not end in ten minutes for that reason.
 The same cost [kept the load generator from recovering](bugs/cold-phones-stay-unpaid-after-an-overload.md).
+
+## Compared with 0.6.0, line by line
+
+A charter that was not saved had been found by luck. So the old client's memory, links, sessions, exchanges, watches and deliveries were read beside the machine and its driver. No further loss was found.
+`tests/links/stored.rs` now checks that the facts which 0.6.0 stored are stored again unchanged, and cost no write. These differences are harmless:
+
+| Then | Now |
+|---|---|
+| A link kept a key that a charter had ended, until its next session | The key is looked up for each request |
+| A phone that had run for a day stopped trusting its zones for a second subscription | It keeps trusting them, and still asks for the directory |
+| A `Link` that was taken from a client with one address still redialled inside `Client::over` | It does not. Only replicas' links are passed there |

@@ -11,7 +11,7 @@ mod news;
 mod process;
 mod visit;
 
-use std::{process::Stdio, sync::Arc, time::Duration};
+use std::{process::Stdio, sync::Arc};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};

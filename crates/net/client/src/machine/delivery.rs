@@ -215,7 +215,7 @@ impl Delivery {
         self.failed.push(server);
         self.refusal = Some(refusal);
         self.doubt_twins(servers);
-        match servers.common.hush.is_on() {
+        match servers.common.hush.is_on() && !self.copies.is_empty() {
             true => self.go_on(servers, Charge::Budget(Extra::Move)),
             false => self.go_on(servers, Charge::Free),
         }
