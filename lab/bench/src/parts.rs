@@ -16,7 +16,7 @@ use tally_protocol::{NetworkId, decode, encode};
 
 use crate::plan::Part;
 
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 
 /// What one generator saw of a run.
 pub trait Merge: BorshSerialize + BorshDeserialize {

@@ -116,6 +116,8 @@ pub struct WalletSecond {
     pub real_taps: Tardiness,
     pub bulk_taps: Tardiness,
     pub chores: Tardiness,
+    /// What the bulk's phones did about answers and timeouts.
+    pub reactions: Tardiness,
     /// Calls that were handed to a client: submissions, outcomes, accounts, mailboxes and the rest.
     pub calls_asked: [u32; 5],
     /// What the clients sent for them, with every copy and retry.
@@ -206,6 +208,7 @@ impl Evidence {
             ours.handshakes += theirs.handshakes;
             ours.real_taps = ours.real_taps + theirs.real_taps;
             ours.bulk_taps = ours.bulk_taps + theirs.bulk_taps;
+            ours.reactions = ours.reactions + theirs.reactions;
             ours.chores = ours.chores + theirs.chores;
             ours.late_ms = std::array::from_fn(|part| ours.late_ms[part].max(theirs.late_ms[part]));
         }
@@ -322,10 +325,15 @@ impl Merge for Record {
         Some(())
     }
 
-    /// Only part 0 has asked the servers.
-    fn merge(&mut self, other: Self) {
+    /// Only part 0 has asked the servers, and each part has measured its own processes.
+    fn merge(&mut self, mut other: Self) {
         if other.servers.iter().any(|it| !it.heights.is_empty()) {
-            self.servers = other.servers;
+            std::mem::swap(&mut self.servers, &mut other.servers);
+        }
+        for (ours, theirs) in self.servers.iter_mut().zip(other.servers) {
+            for (role, ms) in theirs.cpu_ms {
+                *ours.cpu_ms.entry(role).or_default() += ms;
+            }
         }
         self.packed_rows.filled.extend(other.packed_rows.filled);
         self.has_bulk |= other.has_bulk;
@@ -335,5 +343,26 @@ impl Merge for Record {
             ours.cpu_s += theirs.cpu_s;
             ours.peak_memory_mb = ours.peak_memory_mb.max(theirs.peak_memory_mb);
         }
+    }
+}
+
+#[test]
+fn the_parts_cpu_time_adds_up_whichever_comes_first() {
+    let part = |index: usize| {
+        let second = ServerSecond {
+            heights: Vec::from_iter((index == 0).then_some(7)),
+            cpu_ms: [("generator".to_owned(), [100, 20, 3][index])].into(),
+            ..ServerSecond::default()
+        };
+        Record {
+            servers: vec![second],
+            ..Record::default()
+        }
+    };
+    for [first, others @ ..] in [[0, 1, 2], [2, 0, 1]] {
+        let mut whole = part(first);
+        others.into_iter().for_each(|it| whole.merge(part(it)));
+        let second = &whole.servers[0];
+        assert_eq!((second.cpu_ms["generator"], second.heights[0]), (123, 7));
     }
 }

@@ -6,6 +6,7 @@
 
 mod answers;
 mod arithmetic;
+mod back_ends;
 mod cheats;
 mod claims;
 mod crew;
@@ -38,6 +39,7 @@ use crate::{
     workload::{Ms, WalletId, Workload},
 };
 use arithmetic::Arithmetic;
+use back_ends::BackEnds;
 use cheats::Cheats;
 use crew::{Crew, Job};
 use placement::Placement;
@@ -54,6 +56,9 @@ pub struct Options {
     /// Groups of phones, each with a thread unless in the bulk [default: by the load, the bursts and the faults]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     shards: Option<u32>,
+    /// Each group in the bulk has shared connections to at least this many gateways [default: 3]
+    #[arg(long, value_name = "COUNT", requires = "bulk", value_parser = clap::value_parser!(u32).range(1..))]
+    shared_gateways: Option<u32>,
     #[command(flatten)]
     links: Links,
     /// A phone that is told "accepted" goes offline until that payment's deadline.
@@ -78,6 +83,7 @@ struct World {
     options: Options,
     accounts: Accounts,
     network: ClientFile,
+    back_ends: BackEnds,
     authority: SigningKey,
     cheats: Cheats,
     /// Every device's clock counts from this moment, at which `visit` was the tip.
@@ -180,6 +186,7 @@ impl Generator {
             options,
             accounts,
             network: operator.client_file(),
+            back_ends: BackEnds::new(operator, options.shared_gateways),
             authority: operator.authority()?,
             cheats: Cheats::new(operator)?,
             addresses: Vec::new(),

@@ -274,7 +274,11 @@ impl Shard<'_> {
         let client = &self.shared;
         let sent = match outgoing.route {
             Route::Of(device) => client.send_as(device.number(), request, done),
-            Route::Via(gateway) => client.send_from(gateway as usize, request, done),
+            Route::Via(gateway) => {
+                let is_read = matches!(asker.purpose, CallPurpose::Read(_));
+                let gateway = self.reads_via.filter(|_| is_read).unwrap_or(gateway);
+                client.send_from(gateway as usize, request, done)
+            }
             Route::Flood(gateway) => {
                 let client = self.flooding.as_ref().expect("the workload has a flood");
                 client.send_from(gateway as usize, request, done)

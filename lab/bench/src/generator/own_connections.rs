@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use prost::Message;
 use rustix::process::{Resource, getrlimit};
-use tally_api::{Call, ReplyBody, Request, datagram::unix_time, pb};
+use tally_api::{Call, Request, datagram::unix_time, pb};
 use tally_client::{Gateways, Traffic};
 use tally_wallet_machine::Wallet;
 
@@ -44,8 +44,9 @@ const LONGEST_STALL_MS: Ms = 60_000;
 
 pub(super) struct OwnConnections {
     pub phones: Phones,
-    /// In the bulk, only listeners are left to other processes.
+    /// In the bulk, for the cold phones, and for the listeners if this process has files for all of them.
     crowd: Option<Crowd>,
+    has_listeners_in_crowd: bool,
     askers: HashMap<Ticket, Asker>,
     /// When real wallets' taps were due, with their number, while another process may yet make them late.
     handed_on: VecDeque<(Ms, u32)>,
@@ -54,8 +55,14 @@ pub(super) struct OwnConnections {
 impl OwnConnections {
     pub async fn start(world: &World, shard: u32, gateways: &Gateways) -> Result<Self> {
         let (workload, holds_phones) = (&world.workload, world.placement.holds_phones(shard));
-        let mut crowd = None;
-        if world.placement.is_in_bulk(shard) && holds_phones && workload.cold_share.0 > 0.0 {
+        let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let room = (allowed / 2).min(MAX_SOCKETS_A_PROCESS) as f64;
+        let listeners = f64::from(workload.listening.0);
+        // One that expects money listens at two gateways.
+        let held = listeners * (2.0 - workload.background_share.0) / f64::from(world.part.of);
+        let is_cheap = world.placement.is_in_bulk(shard) && holds_phones;
+        let (has_listeners_in_crowd, mut crowd) = (is_cheap && held <= room, None);
+        if is_cheap && workload.cold_share.0 + listeners > 0.0 {
             let Visit(learned) = Visit::make(gateways).await?;
             crowd = Some(Crowd::start(gateways, learned, world.options.links).await?);
         }
@@ -66,10 +73,8 @@ impl OwnConnections {
         let apps =
             apps * (1.0 + f64::from(world.options.cold_reads) * workload.reads_per_payment.0 / 2.0);
         let cold = f64::from(crowd.is_none()) * apps * workload.cold_share.0;
-        let sockets = cold + SOCKETS_A_LISTENER * f64::from(workload.listening.0);
+        let sockets = cold + f64::from(!has_listeners_in_crowd) * SOCKETS_A_LISTENER * listeners;
         let sockets = sockets * world.placement.share_of_phones(shard);
-        let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let room = (allowed / 2).min(MAX_SOCKETS_A_PROCESS) as f64;
         let processes = match holds_phones {
             true => (sockets / room).ceil() as usize,
             false => 0,
@@ -85,6 +90,7 @@ impl OwnConnections {
                 hear,
             )?,
             crowd,
+            has_listeners_in_crowd,
             askers: HashMap::default(),
             handed_on: VecDeque::new(),
         })
@@ -92,7 +98,8 @@ impl OwnConnections {
 
     /// If that phone is in it.
     fn crowd_of(&mut self, world: &World, phone: WalletId) -> Option<&mut Crowd> {
-        (self.crowd.as_mut()).filter(|_| !world.workload.listeners().contains(&phone))
+        let is_in = self.has_listeners_in_crowd || !world.workload.listeners().contains(&phone);
+        self.crowd.as_mut().filter(|_| is_in)
     }
 
     pub fn take_shortages(&self) -> u32 {
@@ -226,8 +233,12 @@ impl Shard<'_> {
     /// Its owner opens an app that was listening in the background.
     pub fn bring_to_front(&mut self, device: &Device) {
         if device.traits.presence == Presence::Listening && !device.traits.expects_money {
+            let on = device.own_connection();
             let slot = self.world.placement.of(device.owner).1;
-            (self.own.phones).send(slot, PhoneCommand::Woke(device.own_connection()));
+            match self.own.crowd_of(self.world, device.owner) {
+                Some(crowd) => crowd.wake(on),
+                None => self.own.phones.send(slot, PhoneCommand::Woke(on)),
+            }
         }
     }
 
@@ -239,7 +250,9 @@ impl Shard<'_> {
             News::Late(ms) => self.hear_of_stall(ms),
             News::Reply(reply) => {
                 let reply = pb::Reply::decode(reply).expect("this program wrote it");
-                (reply.body.into_iter()).for_each(|body| self.hear_reply(reply.id, body));
+                if let Some((body, asker)) = reply.body.zip(self.take_asker(reply.id)) {
+                    self.deliver(asker, body);
+                }
             }
         }
     }
@@ -249,9 +262,11 @@ impl Shard<'_> {
             return;
         };
         let (replies, calls) = (crowd.turn(), crowd.take_calls_sent());
+        self.read_clock();
         for (ticket, body) in replies {
-            self.read_clock();
-            self.hear_reply(ticket, body);
+            if let Some(asker) = self.take_asker(ticket) {
+                self.take_up(Task::Deliver((asker, body).into()));
+            }
         }
         self.evidence.second(self.now).calls_sent += calls;
     }
@@ -266,15 +281,14 @@ impl Shard<'_> {
         }
     }
 
-    fn hear_reply(&mut self, ticket: Ticket, body: ReplyBody) {
-        let Some(asker) = self.own.askers.remove(&ticket) else {
-            return;
-        };
+    /// Its call has been answered.
+    fn take_asker(&mut self, ticket: Ticket) -> Option<Asker> {
+        let asker = self.own.askers.remove(&ticket)?;
         if let CallPurpose::Read(phone) = asker.purpose {
             let traits = Traits::of(&self.world.workload, phone);
             self.close(phone, readers_connection(phone, ticket, traits));
         }
-        self.deliver(asker, body);
+        Some(asker)
     }
 
     /// The device's connection breaks. It has a new one when it next calls.

@@ -141,6 +141,17 @@ impl Placement {
         self.sample_shards > 0 && shard >= self.sample_shards
     }
 
+    /// If it is in the bulk and not a loner's: its number among all parts' shards of its kind, and
+    /// how many those are.
+    pub fn among_its_like(&self, shard: u32) -> Option<(u32, u32)> {
+        let (first, count) = match shard < self.phone_shards {
+            true => (self.sample_shards, self.phone_shards - self.sample_shards),
+            false => (self.phone_shards, self.server_shards),
+        };
+        let place = || (self.part.index * count + shard - first, self.part.of * count);
+        (self.is_in_bulk(shard) && !self.is_for_a_loner(shard)).then(place)
+    }
+
     /// Of all parts' phones, if it is one of the phones' shards.
     pub fn share_of_phones(&self, shard: u32) -> f64 {
         let real = f64::from(self.sample_shards.min(1)) / f64::from(REAL_ONE_IN);

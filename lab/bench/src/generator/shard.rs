@@ -69,6 +69,11 @@ pub(super) enum Task {
 }
 
 impl Task {
+    /// It is load that has been offered, and is on its way to a gateway.
+    fn is_on_its_way(&self) -> bool {
+        matches!(self, Self::Arrive(_) | Self::Cancel(_))
+    }
+
     /// A page of notes leads to unsealing them, and to building the claim. No payment waits for an
     /// extra read, and after an outage there are three for each receipt.
     fn is_chore(&self) -> bool {
@@ -95,7 +100,10 @@ pub(super) struct Shard<'a> {
     pub last_ticket: Ticket,
     /// A flood's calls come on other connections than payments do.
     pub flooding: Option<Client>,
-    gateways: Gateways,
+    /// Where extra reads go in this turn, if they travel together.
+    pub reads_via: Option<u32>,
+    /// The phones' and the shared connections'. Each counts what its clients send.
+    gateways: [Gateways; 2],
     pub own: OwnConnections,
     /// Listeners that have had no answer yet, during the set-up.
     pub dialling: usize,
@@ -107,6 +115,9 @@ pub(super) struct Shard<'a> {
     /// When a loner's wallet last finished a piece of work.
     worked_until: Ms,
     timers: BTreeMap<Ms, Vec<Task>>,
+    /// What the bulk's phones do about answers and timeouts, with since when it is due. It gives way to taps,
+    /// so that the more work an overloaded network makes for its phones, the offered load stays the same.
+    reactions: VecDeque<(Ms, Task)>,
     /// Phones' work on claims and extra reads that is due, with since when. It gives way to all else, so that a
     /// payroll's recipients do not hold up other phones in the generator.
     chores: VecDeque<(Ms, Task)>,
@@ -134,9 +145,13 @@ impl<'a> Shard<'a> {
     pub async fn connect(world: &'a World, index: u32, mail: Mail) -> Result<Self> {
         let (workload, network) = (&*world.workload, &world.network);
         let gateways = Gateways::of(network)?;
+        let shared_gateways = match world.placement.among_its_like(index) {
+            Some((shard, all)) => Gateways::of(&world.back_ends.network_of(network, shard, all))?,
+            None => gateways.clone(),
+        };
         let connect = |number: u32| {
             Client::back_end_over(
-                &gateways,
+                &shared_gateways,
                 Arc::new(OwnAddress(LAST_ADDRESS - u64::from(number))),
             )
         };
@@ -184,7 +199,8 @@ impl<'a> Shard<'a> {
             last_ticket: 0,
             flooding,
             own: OwnConnections::start(world, index, &gateways).await?,
-            gateways,
+            reads_via: None,
+            gateways: [gateways, shared_gateways],
             dialling: 0,
             mail,
             headers: HeaderChecker::new(network.keyring.clone()),
@@ -192,6 +208,7 @@ impl<'a> Shard<'a> {
             now: 0,
             worked_until: 0,
             timers: BTreeMap::new(),
+            reactions: VecDeque::new(),
             chores: VecDeque::new(),
             taps,
             reads: reads.peekable(),
@@ -239,6 +256,7 @@ impl<'a> Shard<'a> {
     /// Before the start, only what the listeners' own connections bring is done.
     pub async fn wait_a_moment(&mut self) {
         tokio::time::sleep(Duration::from_millis(1)).await;
+        self.serve_crowd();
         self.take_mail();
     }
 
@@ -262,11 +280,14 @@ impl<'a> Shard<'a> {
         while clock.now() <= end {
             self.serve_crowd();
             self.take_mail();
-            self.count_sent(self.gateways.take_traffic());
+            for traffic in self.gateways.each_ref().map(Gateways::take_traffic) {
+                self.count_sent(traffic);
+            }
+            self.reads_via = self.is_in_bulk.then(|| self.rng.next_u32());
             let turn_end = clock.now() + LONGEST_TURN_MS;
             let mut idle = false;
             while !idle && self.now < turn_end {
-                idle = !self.run_earliest() && !self.run_chore();
+                idle = !self.run_earliest() && !self.run_reaction() && !self.run_chore();
             }
             // The crew paces the bulk.
             match idle && !self.is_in_bulk {
@@ -275,17 +296,16 @@ impl<'a> Shard<'a> {
             }
         }
         // What is still undone was late too, by however much the run has left to show.
-        let undone = self
-            .chores
-            .front()
-            .map(|chore| chore.0)
-            .into_iter()
-            .chain(self.next_due());
+        let waiting = [self.reactions.front(), self.chores.front()].map(|it| it.map(|it| it.0));
+        let undone = waiting.into_iter().flatten().chain(self.next_due());
         if let Some(due) = undone.min().filter(|&due| due < end) {
             self.note_lateness(due, end - 1);
         }
         for (due, _) in std::mem::take(&mut self.taps) {
             self.note_taps(due, 1, Ms::MAX);
+        }
+        for (due, _) in std::mem::take(&mut self.reactions) {
+            self.evidence.second(due).reactions.note(1, self.now - due);
         }
         self.evidence.socket_shortages += self.own.take_shortages();
         let beliefs = self.devices.iter().flatten().map(|device| Belief {
@@ -338,9 +358,17 @@ impl<'a> Shard<'a> {
         let Some(due) = self.next_due().filter(|&due| due <= self.now) else {
             return false;
         };
-        let (began, taps_left) = (self.now, self.taps.len());
+        let (began, mut tapped) = (self.now, Vec::new());
         while let Some((_, payment)) = self.taps.pop_if(|tap| tap.0 == due) {
-            self.tap(payment, due);
+            tapped.push(self.tap(payment, due));
+        }
+        let (mut started, taps) = (began, tapped.len() as u32);
+        // Only now, so that a wallet's taps of the same moment travel together.
+        tapped.dedup();
+        for device in tapped {
+            self.read_clock();
+            started = self.now;
+            self.with_device(device, |shard, device| _ = shard.drive(device));
         }
         while self.reads.next_if_eq(&due).is_some() {
             self.read(Route::Via);
@@ -348,15 +376,12 @@ impl<'a> Shard<'a> {
                 self.read(Route::Flood);
             }
         }
-        let mut started = self.now;
         for task in self.timers.remove(&due).unwrap_or_default() {
-            if self.index < self.world.placement.phone_shards && task.is_chore() {
-                self.chores.push_back((due, task));
-                continue;
+            if let Some(task) = self.put_off(due, task) {
+                self.read_clock();
+                started = self.now;
+                self.perform(due, task);
             }
-            self.read_clock();
-            started = self.now;
-            self.perform(due, task);
         }
         let mut since = due;
         if self.world.placement.is_for_a_loner(self.index) {
@@ -366,7 +391,38 @@ impl<'a> Shard<'a> {
             self.worked_until = self.now;
         }
         self.note_lateness(since, started);
-        self.note_taps(due, (taps_left - self.taps.len()) as u32, started - since);
+        self.note_taps(due, taps, started - since);
+        true
+    }
+
+    /// Gives the task back unless it must give way to others.
+    fn put_off(&mut self, due: Ms, task: Task) -> Option<Task> {
+        let queue = match &task {
+            _ if self.index >= self.world.placement.phone_shards => return Some(task),
+            task if task.is_chore() => &mut self.chores,
+            task if self.is_in_bulk && !task.is_on_its_way() => &mut self.reactions,
+            _ => return Some(task),
+        };
+        queue.push_back((due, task));
+        None
+    }
+
+    /// For a task that has just fallen due.
+    pub fn take_up(&mut self, task: Task) {
+        let task = match self.clock {
+            Some(_) => self.put_off(self.now, task),
+            None => Some(task),
+        };
+        task.into_iter().for_each(|it| self.perform(self.now, it));
+    }
+
+    fn run_reaction(&mut self) -> bool {
+        let Some((due, task)) = self.reactions.pop_front() else {
+            return false;
+        };
+        self.note_lateness(due, self.now);
+        self.evidence.second(due).reactions.note(1, self.now - due);
+        self.perform(due, task);
         true
     }
 
@@ -409,7 +465,8 @@ impl<'a> Shard<'a> {
             .note_lateness(part, started - due);
     }
 
-    fn tap(&mut self, id: PaymentId, at: Ms) {
+    /// Gives the device that must then be driven.
+    fn tap(&mut self, id: PaymentId, at: Ms) -> DeviceId {
         let payment = self.world.plan.payment(id);
         self.world.row(id).tap = Some(at);
         if let Some(second) = payment.second_device {
@@ -420,11 +477,8 @@ impl<'a> Shard<'a> {
         } else {
             DeviceId::Own(payment.payer)
         };
-        self.with_device(device, |shard, device| {
-            shard.order(device, id);
-            // Not driven yet, so that taps of the same moment can travel together.
-            shard.set_alarm(device, at);
-        });
+        self.with_device(device, |shard, device| shard.order(device, id));
+        device
     }
 
     fn perform(&mut self, due: Ms, task: Task) {

@@ -26,6 +26,8 @@ pub struct Validity {
     /// For each 10 s of the schedule.
     pub late_tap_shares: Vec<f64>,
     pub late_real_tap_shares: Vec<f64>,
+    /// Of what the bulk's phones did about answers and timeouts, which gives way to taps.
+    pub late_reaction_shares: Vec<f64>,
     /// Of phones' claims and extra reads, over the whole run.
     pub late_chore_share: f64,
     /// Times that a phone could have no socket, and so did less than a real one would.
@@ -73,6 +75,7 @@ impl Validity {
             late_seconds,
             late_tap_shares: all,
             late_real_tap_shares: real,
+            late_reaction_shares: shares(|it| it.reactions),
             late_chore_share: share(first(run_end).iter().map(|it| it.chores)),
             socket_shortages: record.evidence.socket_shortages,
             parts: record.parts,
@@ -107,9 +110,10 @@ impl Display for Validity {
         let verdict = |is_valid| if is_valid { "valid" } else { "invalid" };
         writeln!(
             f,
-            "; real wallets' at worst {:.2}; claims and reads {:.2}\n\
+            "; real wallets' at worst {:.2}; the bulk's reactions at worst {:.2}; claims and reads {:.2}\n\
              {} by the rule of taps; {} by the rule of seconds, with {} late",
             100.0 * worst(&self.late_real_tap_shares),
+            100.0 * worst(&self.late_reaction_shares),
             100.0 * self.late_chore_share,
             verdict(self.valid_by_taps),
             verdict(self.valid_by_seconds),

@@ -1,4 +1,4 @@
-//! The links of one shard's cold phones in the bulk.
+//! The links of one shard's cold and listening phones in the bulk.
 //!
 //! Each is the client's own [`Machine`], so it repeats, probes, copies and dials as any phone does. Only
 //! the driver differs: all share one queue of timers and a few UDP sockets, and have no task unless they dial.
@@ -150,6 +150,13 @@ impl Crowd {
         }
     }
 
+    /// The app has come to the front.
+    pub fn wake(&mut self, on: Connection) {
+        if let Some(&app) = self.open.get(&on) {
+            self.serve(app, |phone, now| phone.machine.woke(now));
+        }
+    }
+
     pub fn close(&mut self, on: Connection) {
         let Some(App { place, .. }) = self.open.remove(&on) else {
             return;
@@ -219,10 +226,13 @@ impl Crowd {
                 ..self.visited.clone()
             });
         let (app, rng) = (App { place, serial }, StdRng::from_rng(&mut self.rng));
+        let (now, gateways) = (self.time(), self.gateways.len());
+        let mut machine = Machine::phone(now, gateways, self.patience, known, rng);
+        machine.expect_money(now, on.expects_money);
         self.phones[place as usize] = Some(Box::new(Phone {
             app,
             on,
-            machine: Machine::phone(self.time(), self.gateways.len(), self.patience, known, rng),
+            machine,
             calls: Vec::new(),
             flows: Vec::new(),
             sessions: Vec::new(),
@@ -358,7 +368,6 @@ impl Crowd {
                 phone.sessions.push((socket, session));
             }
             Output::ShakeHands { socket, hello } => {
-                // A cold phone subscribes only to wait for a note that is late.
                 let names = match hello {
                     Hello::HeadStart(_, body) => {
                         let (key, call) =
