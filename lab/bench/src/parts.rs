@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use tally_node::files;
 use tally_protocol::{NetworkId, decode, encode};
 
@@ -19,7 +20,7 @@ use crate::plan::Part;
 const VERSION: u32 = 6;
 
 /// What one generator saw of a run.
-pub trait Merge: BorshSerialize + BorshDeserialize {
+pub trait Merge: BorshSerialize + BorshDeserialize + Send {
     /// Adds another generator's.
     fn merge(&mut self, other: Self);
 
@@ -129,12 +130,15 @@ fn load<T: Merge>(path: &Path, run: &RunName) -> Result<(Label, T)> {
     Ok((label, record))
 }
 
-/// Needs each part of the run exactly once. It holds one at a time, since they can be gigabytes.
+/// Needs each part of the run exactly once. It reads few at a time, since they can be gigabytes.
 fn merge<T: Merge>(paths: &[PathBuf], run: &RunName) -> Result<T> {
     let (mut whole, mut seen) = (None::<(Label, T)>, BTreeSet::new());
-    for path in paths {
-        let (label, record) =
-            load::<T>(path, run).with_context(|| format!("cannot merge {}", path.display()))?;
+    let read = |path: &PathBuf| {
+        load::<T>(path, run).with_context(|| format!("cannot merge {}", path.display()))
+    };
+    let groups = paths.chunks(rayon::current_num_threads());
+    for part in groups.flat_map(|it| it.par_iter().map(read).collect::<Vec<_>>()) {
+        let (label, record) = part?;
         ensure!(
             label.part.of as usize == paths.len() && seen.insert(label.part.index),
             "give each of the run's {} records exactly once",

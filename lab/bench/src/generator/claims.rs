@@ -35,11 +35,8 @@ pub(super) struct Claims {
 
 impl Shard<'_> {
     pub fn start_watching(&mut self, servers: impl Iterator<Item = WalletId>) {
-        let plan = &self.world.plan;
-        let paid: HashSet<_> = plan
-            .payments
-            .iter()
-            .map(|payment| payment.payee)
+        let paid: HashSet<_> = (self.world.own_payments())
+            .map(|(_, payment)| payment.payee)
             .filter(|&payee| payee < FIRST_PHONE)
             .collect();
         for server in servers.filter(|server| paid.contains(server)) {

@@ -4,6 +4,7 @@
 //! any other whose turn is overdue. So a thread that stalls holds up at most the one that it is running.
 
 use std::{
+    cell::Cell,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -26,6 +27,15 @@ use crate::{cores::Cores, workload::Ms};
 const GRACE_US: u64 = 10_000;
 /// So many tasks run between two looks at the sockets, which is all that a calm turn has.
 const TASKS_A_ROUND: u32 = 4096;
+
+thread_local! {
+    static WANTS_ANOTHER_TURN: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For the job that is running: whether it has work left, which should not wait for the next beat.
+pub(super) fn ask_for_another_turn(wants: bool) {
+    WANTS_ANOTHER_TURN.set(wants);
+}
 
 pub(super) struct Job {
     runtime: Runtime,
@@ -91,6 +101,9 @@ impl Rota {
                 // On a common beat, so that a thread wakes once for all of its own.
                 due.store((now + 1).next_multiple_of(self.pace_us), Relaxed);
                 job.take_turn();
+                if WANTS_ANOTHER_TURN.take() {
+                    due.store(self.now(), Relaxed);
+                }
                 None
             }
             next => {

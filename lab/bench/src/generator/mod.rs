@@ -12,6 +12,7 @@ mod claims;
 mod crew;
 mod device;
 mod impatience;
+mod memory;
 mod network;
 mod own_connections;
 mod placement;
@@ -27,14 +28,17 @@ use tally_kernel::Address;
 use tally_node::ClientFile;
 use tally_protocol::{AccountId, Header, SigningKey};
 use tally_wallet_machine::{Keys, Wallet};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    task::block_in_place,
+};
 
 use crate::{
     Accounts,
     clock::Clock,
     cores::Cores,
     phones::Links,
-    plan::{Part, PaymentId, Plan},
+    plan::{Part, Payment, PaymentId, Plan},
     record::{Evidence, Record, Row},
     workload::{Ms, WalletId, Workload},
 };
@@ -80,6 +84,8 @@ struct World {
     workload: Arc<Workload>,
     plan: Arc<Plan>,
     part: Part,
+    /// Those with a payer or a payee in this part.
+    own_payments: Vec<PaymentId>,
     options: Options,
     accounts: Accounts,
     network: ClientFile,
@@ -101,6 +107,10 @@ struct World {
 impl World {
     fn row(&self, payment: PaymentId) -> MutexGuard<'_, Row> {
         self.rows[payment as usize].lock()
+    }
+
+    fn own_payments(&self) -> impl Iterator<Item = (PaymentId, &Payment)> {
+        (self.own_payments.iter()).map(|&id| (id, self.plan.payment(id)))
     }
 
     fn keys(&self, wallet: WalletId) -> Keys {
@@ -125,12 +135,7 @@ impl World {
     fn fill_address_book(&mut self) {
         let wallets = self.workload.wallets.0;
         let mut is_payee = vec![false; wallets as usize];
-        for payment in self
-            .plan
-            .payments
-            .iter()
-            .filter(|payment| self.part.holds(payment.payer))
-        {
+        for (_, payment) in (self.own_payments()).filter(|it| self.part.holds(it.1.payer)) {
             is_payee[payment.payee as usize] = true;
         }
         let (reads, nobody) = (self.workload.reads_per_payment.0 > 0.0, AccountId([0; 32]));
@@ -177,12 +182,14 @@ impl Generator {
             .tip()
             .await
             .context("no server answers")?;
+        let is_own = |it: &(_, &Payment)| part.holds(it.1.payer) || part.holds(it.1.payee);
         let mut world = World {
             epoch: Instant::now(),
             visit: Header::clone(&visit),
             workload: workload.clone(),
             plan: plan.clone(),
             part,
+            own_payments: plan.iter().filter(is_own).map(|it| it.0).collect(),
             options,
             accounts,
             network: operator.client_file(),
@@ -195,7 +202,7 @@ impl Generator {
             placement,
             inboxes,
         };
-        tokio::task::block_in_place(|| world.fill_address_book());
+        block_in_place(|| world.fill_address_book());
         let world = Arc::new(world);
 
         let (mut shards, mut connecting, mut jobs) = (Vec::new(), Vec::new(), Vec::new());
@@ -236,6 +243,9 @@ impl Generator {
         let mut pids = Vec::new();
         for connected in connecting {
             pids.extend(connected.await.context("a shard has crashed")??);
+        }
+        if options.bulk {
+            block_in_place(|| memory::reserve(workload, part, plan.payments.len()));
         }
         Ok(Self {
             world,

@@ -37,6 +37,8 @@ const MAX_LONERS: usize = 32;
 const BULK_GAIN: u32 = 2;
 /// A thread that stalls in its work holds up one shard, so the bulk has more of those.
 const SHARDS_A_BULK_THREAD: u32 = 2;
+/// Of many machines, some are on hosts that withhold their cores.
+const SHARDS_A_PARTS_BULK_THREAD: u32 = 3;
 
 /// The phones' shards come first, then the servers', then one for each loner.
 pub(super) struct Placement {
@@ -75,9 +77,12 @@ impl Placement {
         if options.bulk {
             let wanted = (wanted + for_rush).max(for_outage);
             sample_shards = wanted.div_ceil(REAL_ONE_IN).max(1);
-            let threads = wanted.div_ceil(if part.of == 1 { BULK_GAIN } else { 1 });
+            let (threads, shards_a_thread) = match part.of {
+                1 => (wanted.div_ceil(BULK_GAIN), SHARDS_A_BULK_THREAD),
+                _ => (wanted, SHARDS_A_PARTS_BULK_THREAD),
+            };
             bulk_threads = threads.min(cores.saturating_sub(sample_shards)).max(2);
-            let shards = bulk_threads * SHARDS_A_BULK_THREAD;
+            let shards = bulk_threads * shards_a_thread;
             phone_shards = sample_shards + options.shards.unwrap_or(shards);
         }
 
@@ -148,7 +153,12 @@ impl Placement {
             true => (self.sample_shards, self.phone_shards - self.sample_shards),
             false => (self.phone_shards, self.server_shards),
         };
-        let place = || (self.part.index * count + shard - first, self.part.of * count);
+        let place = || {
+            (
+                self.part.index * count + shard - first,
+                self.part.of * count,
+            )
+        };
         (self.is_in_bulk(shard) && !self.is_for_a_loner(shard)).then(place)
     }
 

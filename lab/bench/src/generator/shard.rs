@@ -20,7 +20,9 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use super::{
     World,
     claims::Claims,
+    crew,
     device::{Device, DeviceId},
+    memory,
     network::{self, Asker, Outgoing, Route, Ticket},
     own_connections::OwnConnections,
 };
@@ -36,6 +38,8 @@ use crate::{
 
 /// The connections share the thread, so a shard that is behind stops this often to serve them.
 const LONGEST_TURN_MS: Ms = 3;
+/// In the bulk other shards share it too, and their taps wait for this one's reactions.
+const LONGEST_TURN_IN_BULK_MS: Ms = 1;
 /// An idle shard still reports what its client has sent.
 const LONGEST_SLEEP_MS: Ms = 20;
 /// Shards take their addresses from the top, and phones from the bottom.
@@ -165,8 +169,7 @@ impl<'a> Shard<'a> {
 
         let is_here = |wallet| world.placement.holds(index, wallet);
         let taps = world
-            .plan
-            .iter()
+            .own_payments()
             .filter(|(_, payment)| is_here(payment.payer));
         let mut taps: Vec<_> = taps
             .filter_map(|(id, payment)| Some((payment.at?, id)))
@@ -186,8 +189,8 @@ impl<'a> Shard<'a> {
         );
         // Growing these in mid-run would stall the shard.
         let evidence = Evidence {
-            built: Vec::with_capacity(3 * taps.len()),
-            receipts: Vec::with_capacity(3 * taps.len()),
+            built: memory::list_for(3 * taps.len()),
+            receipts: memory::list_for(3 * taps.len()),
             ..Evidence::default()
         };
         let mut shard = Self {
@@ -232,8 +235,8 @@ impl<'a> Shard<'a> {
             shard.schedule(0, Task::PollTip);
         }
         // A real wallet has its keys in its storage, and does not work them out as it pays.
-        for payments in world.plan.payments.chunks(PAYMENTS_A_TURN) {
-            for payment in payments {
+        for payments in world.own_payments.chunks(PAYMENTS_A_TURN) {
+            for payment in payments.iter().map(|&id| world.plan.payment(id)) {
                 if is_here(payment.payer) {
                     shard.with_device(DeviceId::Own(payment.payer), |_, _| {});
                 }
@@ -277,6 +280,10 @@ impl<'a> Shard<'a> {
         }
         self.clock = Some(clock);
         self.evidence.seconds.clear();
+        let longest_turn = match self.is_in_bulk {
+            true => LONGEST_TURN_IN_BULK_MS,
+            false => LONGEST_TURN_MS,
+        };
         while clock.now() <= end {
             self.serve_crowd();
             self.take_mail();
@@ -284,11 +291,18 @@ impl<'a> Shard<'a> {
                 self.count_sent(traffic);
             }
             self.reads_via = self.is_in_bulk.then(|| self.rng.next_u32());
-            let turn_end = clock.now() + LONGEST_TURN_MS;
+            let turn_end = clock.now() + longest_turn;
             let mut idle = false;
             while !idle && self.now < turn_end {
                 idle = !self.run_earliest() && !self.run_reaction() && !self.run_chore();
             }
+            // However short the turn, no tap waits for the next.
+            while self.is_in_bulk && self.taps.last().is_some_and(|it| it.0 < turn_end) {
+                if !self.run_earliest() {
+                    break;
+                }
+            }
+            crew::ask_for_another_turn(!idle);
             // The crew paces the bulk.
             match idle && !self.is_in_bulk {
                 true => self.sleep(clock).await,

@@ -12,6 +12,7 @@ mod waits;
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use serde_json::json;
 
 pub use summary::Summary;
@@ -45,20 +46,28 @@ impl Run<'_> {
                 "violations": self.findings.violations,
             });
             let calls = trouble::calls(self, &taps);
-            let summary = Summary::new(self, &taps, &seconds, &calls);
+            let (summary, (payments, waits)) = rayon::join(
+                || Summary::new(self, &taps, &seconds, &calls),
+                || {
+                    rayon::join(
+                        || tables::write_payments(&dir.join("payments.csv"), self, &taps),
+                        || bulk::wait_counts(&taps),
+                    )
+                },
+            );
+            payments?;
             fs::write(dir.join("audit.json"), format!("{audit:#}\n"))?;
             fs::write(
                 dir.join("summary.json"),
                 serde_json::to_string_pretty(&summary)? + "\n",
             )?;
-            tables::write_payments(&dir.join("payments.csv"), self, &taps)?;
             tables::write_unresolved(&dir.join("unresolved.csv"), self, &taps)?;
             tables::write_lapsed(&dir.join("lapsed.csv"), self, &taps)?;
             tables::write_rows(&dir.join("seconds.csv"), &seconds)?;
             tables::write_rows(&dir.join("generator.csv"), &tables::generator(self))?;
             tables::write_rows(&dir.join("gateways.csv"), &tables::gateways(self))?;
             tables::write_rows(&dir.join("calls.csv"), &calls)?;
-            tables::write_rows(&dir.join("waits.csv"), &bulk::wait_counts(&taps))?;
+            tables::write_rows(&dir.join("waits.csv"), &waits)?;
             fs::write(
                 dir.join("report.html"),
                 report::render(self, &taps, &seconds, &summary),
@@ -89,8 +98,10 @@ impl Run<'_> {
                 is_real: self.is_real(payment.payer),
             })
         };
-        let mut taps: Vec<_> = self.plan.iter().filter_map(tap).collect();
-        taps.sort_by_key(|tap| tap.at);
+        let payments = self.plan.payments.par_iter().enumerate();
+        let mut taps: Vec<_> =
+            (payments.filter_map(|(id, it)| tap((id as PaymentId, it)))).collect();
+        taps.par_sort_by_key(|tap| tap.at);
         taps
     }
 }

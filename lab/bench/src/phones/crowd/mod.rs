@@ -256,8 +256,7 @@ impl Crowd {
     /// It reached this machine so many ms after `now`.
     fn pass_down(&mut self, Arrival { number, packet }: Arrival, came: Ms) {
         if let Some(&(app, socket, downlink)) = self.numbers.get(&number) {
-            let arrival = Event::Arrive(app, socket, packet.map(<[u8]>::to_vec));
-            self.after(came + downlink, arrival);
+            self.after(came + downlink, Event::Arrive(app, socket, packet));
         }
     }
 
