@@ -28,7 +28,7 @@ async function serve(): Promise<string> {
   mkdirSync("bare");
   writeFileSync("bare/index.html", '<link rel="icon" href="data:,"><script type="module" src="main.js"></script>');
   writeFileSync("bare/main.js", 'import * as tally from "tally-wallet"; globalThis.tally = tally;');
-  await build({ root: "bare", logLevel: "warn", build: { outDir: "../dist/bare" }, base: "/bare/" });
+  await build({ root: "bare", logLevel: "warn", build: { outDir: "../dist/bare", emptyOutDir: true }, base: "/bare/" });
   const server = await preview({ preview: { port: 0 }, logLevel: "warn" });
   cleanups.push(() => server.close());
   return server.resolvedUrls?.local[0] ?? "";

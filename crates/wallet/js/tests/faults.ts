@@ -75,6 +75,23 @@ test("a tab that is killed before its receipt comes has paid, and the wallet kno
   await next.close();
 });
 
+test("a payment that is cancelled while the network is away stays unpaid until a new try", async () => {
+  const [proxies, shop] = [await Proxies.start(), await newWallet()];
+  const [{ page, name }, to] = [await fundedTab({ urls: proxies.urls, timeoutSeconds: 1 }), await shop.address()];
+  proxies.hold("up");
+  await assert.rejects(pay(page, "tea", to, 7n), /unknown/);
+  await assert.rejects(page.evaluate(() => wallet.cancel("tea")), /unknown/);
+  await crash(page);
+  const next = await openTab(name);
+  assert.equal(await next.evaluate(() => wallet.cancel("tea")), null);
+  proxies.release("up");
+  await assert.rejects(pay(next, "tea", to, 7n), /cancelled/);
+  assert.deepEqual(await received(shop), []);
+  await next.evaluate((it) => wallet.pay(it), { key: "tea", to, amount: 7n, memo: "tea for two", again: true });
+  assert.deepEqual(await received(shop), [7n]);
+  await next.close();
+});
+
 test("tabs share a wallet, and go on when the one that has it closes, freezes or is killed", async () => {
   const [proxies, shop] = [await Proxies.start(), await newWallet()];
   const { urls } = proxies;

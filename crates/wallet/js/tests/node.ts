@@ -38,7 +38,7 @@ test("Node: a request is paid once, heard of, proved and restored", async () => 
   await restored.close();
 });
 
-test("Node: bad calls say what is wrong, and a cancelled key stays unpaid until a new try", async () => {
+test("Node: bad calls say what is wrong, and a late cancel gives the commit", async () => {
   const [wallet, to] = [await newWallet(), await (await newWallet()).address()];
   await fund(await wallet.address(), 10n);
   for (const bad of [
@@ -53,9 +53,8 @@ test("Node: bad calls say what is wrong, and a cancelled key stays unpaid until 
   }
   await assert.rejects(wallet.payRequest(to, { amount: 1n }), /give a key/);
   await assert.rejects(wallet.pay({ key: "big", to, amount: 11n }), { code: "overdraft" });
-  assert.equal(await wallet.cancel("b"), null);
-  await assert.rejects(wallet.pay({ key: "b", to, amount: 1n }), { kind: "failed" });
-  const commit = await wallet.pay({ key: "b", to, amount: 1n, again: true });
+  await assert.rejects(wallet.cancel("b"), { code: "not_found" });
+  const commit = await wallet.pay({ key: "b", to, amount: 1n });
   assert.equal((await wallet.cancel("b"))?.note, commit.note);
   assert.equal((await wallet.sync()).spendable, 9n);
 });
