@@ -21,7 +21,14 @@ interface Unfinished {
   memo: string;
 }
 
+const REASONS: Record<string, string> = {
+  overdraft: "You do not have that much.",
+  cancelled: "You cancelled it.",
+  gave_up: "The network took too long.",
+};
+
 let wallet: Wallet;
+let failed: Unfinished | undefined;
 let shown = PAGE;
 
 const unfinished = (): Unfinished | null => JSON.parse(sessionStorage.getItem("payment") ?? "null");
@@ -53,24 +60,28 @@ async function refresh(): Promise<void> {
   part("older").hidden = !page.next;
 }
 
-async function finishPayment(): Promise<void> {
+/** Only the first call may be a new try. Its repeats must not undo a cancel. */
+async function finishPayment(again = false): Promise<void> {
   const payment = unfinished();
   if (!payment) return;
   const { key, to, memo } = payment;
   const amount = BigInt(payment.amount);
   say("waiting", `Paying ${money(amount)}…`);
   part("cancel").hidden = false;
-  for (;;) {
+  for (; ; again = false) {
     try {
       const commit = await (to.startsWith("tally:")
-        ? wallet.payRequest(to, { key, amount })
-        : wallet.pay({ key, to, amount, memo }));
+        ? wallet.payRequest(to, { key, amount, again })
+        : wallet.pay({ key, to, amount, memo, again }));
       say("good", commit.repeat ? `${money(amount)} was paid already` : `Paid ${money(amount)}`);
       break;
     } catch (error) {
       if (!(error instanceof WalletError)) throw error;
       if (!["unknown", "unreachable", "storage"].includes(error.kind)) {
-        say("bad", `Failed: ${error.message}`);
+        const reason = REASONS[error.code] ?? error.message;
+        say("bad", error.kind === "failed" ? `Failed. ${reason}` : reason);
+        part("retry").hidden = error.kind !== "failed";
+        failed = payment;
         break;
       }
       say("waiting", "Not known yet. It may still be paid, so do not send it again.");
@@ -90,6 +101,7 @@ async function followLink(): Promise<void> {
   field("pay", "to").value = uriIn(location.href);
   history.replaceState(null, "", location.pathname);
   await showTerms();
+  part("status").hidden = true;
   show("pay");
 }
 
@@ -147,6 +159,11 @@ on("pay", "submit", async () => {
   await showTerms();
   show("home");
   finishPayment().catch(complain);
+});
+
+on("retry", "click", async () => {
+  sessionStorage.setItem("payment", JSON.stringify(failed));
+  finishPayment(true).catch(complain);
 });
 
 on("cancel", "click", async () => void (await wallet.cancel(unfinished()?.key ?? "")));

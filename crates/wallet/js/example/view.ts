@@ -17,6 +17,7 @@ export function show(id: string): void {
 
 export function say(tone: "good" | "waiting" | "bad", text: string): void {
   Object.assign(part("status"), { hidden: false, className: tone });
+  part("retry").hidden = true;
   part("said").textContent = text;
 }
 

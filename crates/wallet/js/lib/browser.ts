@@ -14,6 +14,6 @@ export const { newPhrase, createWallet, restoreWallet, openWallet, importWallet,
   exists: async (host, file) => (await host.call({ browser: { exists: { file } } })) as boolean,
   async call(call, urls) {
     useUrls(urls);
-    return decode(await (await load()).call(encode(call)));
+    return decode(await (await load()).call(encode(call), 0));
   },
 });

@@ -4,7 +4,7 @@
 export type Message =
   | { type: "who" }
   | { type: "leads"; leader: string }
-  | { type: "call"; leader: string; id: string; call: string; urls?: Record<string, string> }
+  | { type: "call"; leader: string; id: string; call: string; waitedMs: number; urls?: Record<string, string> }
   | { type: "answer"; id: string; answer: string }
   | { type: "events"; answer: string };
 

@@ -14,6 +14,7 @@ const STOP_WAIT_MS = 2000;
 
 interface Pending {
   call: string;
+  givenAt: number;
   /** How many more leaders may be given it. */
   sends: number;
   resolve(answer: string): void;
@@ -116,7 +117,8 @@ export class Tab implements Host {
   #send(call: string, mayRepeat: boolean): Promise<string> {
     if (this.#closed.signal.aborted) throw new WalletError("storage", "unavailable", "the wallet is closed");
     return new Promise((resolve, reject) => {
-      const [id, pending] = [crypto.randomUUID(), { call, sends: mayRepeat ? MOST_LEADERS : 1, resolve, reject }];
+      const id = crypto.randomUUID();
+      const pending = { call, givenAt: Date.now(), sends: mayRepeat ? MOST_LEADERS : 1, resolve, reject };
       this.#pending.set(id, pending);
       if (this.#leader) this.#offer(id, pending);
     });
@@ -124,15 +126,16 @@ export class Tab implements Host {
 
   #offer(id: string, pending: Pending): void {
     if (pending.sends-- > 0) {
-      this.#tell(pending.call, id);
+      // After a freeze or a sleep, a payment that no leader has stored must not begin anew.
+      this.#tell(pending.call, id, Date.now() - pending.givenAt);
     } else {
       this.#pending.delete(id);
       pending.reject(unknown("the tab that had the wallet has gone"));
     }
   }
 
-  #tell(call: string, id = ""): void {
-    if (this.#leader) this.#post({ type: "call", leader: this.#leader, id, call, urls: this.urls });
+  #tell(call: string, id = "", waitedMs = 0): void {
+    if (this.#leader) this.#post({ type: "call", leader: this.#leader, id, call, waitedMs, urls: this.urls });
   }
 
   #post(message: Message): void {

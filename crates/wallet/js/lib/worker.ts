@@ -33,9 +33,9 @@ function lead(name: string): Promise<never> {
   const [leader, channel, ready] = [crypto.randomUUID(), new BroadcastChannel(sharedName(name)), mounted(name)];
   let [isStopped, isPumping] = [false, false];
   const tell = (message: Message) => isStopped || channel.postMessage(message);
-  const run = (call: string) =>
+  const run = (call: string, waitedMs = 0) =>
     ready.then(
-      (run) => run(call),
+      (run) => run(call, waitedMs),
       (error: Error) => {
         const { kind, code, message } = error instanceof WalletError ? error : noStorage(error);
         return JSON.stringify({ error: { kind, code, message } });
@@ -46,8 +46,10 @@ function lead(name: string): Promise<never> {
     if (message.type === "who") tell({ type: "leads", leader });
     if (message.type !== "call" || message.leader !== leader) return;
     useUrls(message.urls);
-    const answer = await run(message.call);
+    const answer = await run(message.call, message.waitedMs);
     tell({ type: "answer", id: message.id, answer });
+    // Now that a caller knows why, another worker may do better.
+    if (message.id) ready.catch(reportError);
     if (message.call === LISTEN && !isPumping) {
       isPumping = true;
       await pump(run, (answer) => tell({ type: "events", answer }));

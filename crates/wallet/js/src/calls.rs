@@ -1,6 +1,6 @@
 //! The package's calls. `lib/wallet.ts` says what each does.
 
-use std::{iter, sync::Arc};
+use std::{iter, sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -8,6 +8,7 @@ use tally_config::ClientFile;
 use tally_protocol::HeaderChecker;
 use tally_wallet::{
     Action, Book, Delivery, Error, Key, Payment, PaymentProof, PaymentRequest, Terms,
+    as_one_call_after,
 };
 use tokio::sync::{
     Mutex,
@@ -108,11 +109,12 @@ struct Receipt {
 pub struct Host(Mutex<Option<Arc<Opened>>>);
 
 impl Host {
-    /// Gives `{"value": …}` or `{"error": …}`.
-    pub async fn answer(&self, call: String) -> String {
+    /// Gives `{"value": …}` or `{"error": …}`. What a call has `waited` counts towards its give-up time.
+    pub async fn answer(&self, call: String, waited: Duration) -> String {
         // A message from a `Value` names no line or column.
         let call = serde_json::from_str(&Zeroizing::new(call)).and_then(serde_json::from_value);
-        let answer = match async { Box::pin(self.run(call.map_err(invalid)?)).await }.await {
+        let answer = match async { Box::pin(self.run(call.map_err(invalid)?, waited)).await }.await
+        {
             Ok(value) => json!({ "value": value }),
             Err(it) => json!({
                 "error": { "kind": it.class(), "code": it.code(), "message": it.to_string() },
@@ -126,7 +128,7 @@ impl Host {
         self.0.lock().await.clone().ok_or(Error::Closed)
     }
 
-    async fn run(&self, call: Call) -> Result<Value, Error> {
+    async fn run(&self, call: Call, waited: Duration) -> Result<Value, Error> {
         Ok(match call {
             Call::NewPhrase {} => tally_wallet::new_phrase(&mut rand::rng())
                 .to_string()
@@ -144,7 +146,9 @@ impl Host {
                 }
                 Value::Null
             }
-            Call::Wallet(call) => call.run(&*self.opened().await?).await?,
+            Call::Wallet(call) => {
+                as_one_call_after(waited, async { call.run(&*self.opened().await?).await }).await?
+            }
             #[cfg(target_family = "wasm")]
             Call::Browser(call) => call.run(self).await?,
         })

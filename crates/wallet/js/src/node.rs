@@ -1,5 +1,7 @@
 //! The addon for Node.
 
+use std::time::Duration;
+
 use napi_derive::napi;
 
 use crate::calls;
@@ -18,6 +20,6 @@ impl Host {
 
     #[napi]
     pub async fn call(&self, call: String) -> String {
-        self.0.answer(call).await
+        self.0.answer(call, Duration::ZERO).await
     }
 }

@@ -80,7 +80,10 @@ test("a payment that is cancelled while the network is away stays unpaid until a
   const [{ page, name }, to] = [await fundedTab({ urls: proxies.urls, timeoutSeconds: 1 }), await shop.address()];
   proxies.hold("up");
   await assert.rejects(pay(page, "tea", to, 7n), /unknown/);
-  await assert.rejects(page.evaluate(() => wallet.cancel("tea")), /unknown/);
+  await assert.rejects(
+    page.evaluate(() => wallet.cancel("tea")),
+    /unknown/,
+  );
   await crash(page);
   const next = await openTab(name);
   assert.equal(await next.evaluate(() => wallet.cancel("tea")), null);
@@ -141,6 +144,23 @@ test("a date that jumps either way, as after a sleep, gives no wrong answer", as
   }
   assert.deepEqual(await received(shop), [1n, 2n, 3n, 4n, 5n, 6n]);
   await page.close();
+});
+
+test("a payment that sleeps past its give-up time before any worker has stored it is not made", async () => {
+  const shop = await newWallet();
+  const [{ page, name }, to] = [await fundedTab(), await shop.address()];
+  const other = await openTab(name);
+  const { hung } = await hangAt(page, 1);
+  const refused = assert.rejects(pay(other, "tea", to, 7n), /will never commit/);
+  await hung;
+  await other.evaluate(() => {
+    const real = Date.now;
+    Date.now = () => real() + 8 * 3_600_000;
+  });
+  await crash(page);
+  await refused;
+  assert.deepEqual([await received(shop), await spendable(other)], [[], 1000n]);
+  await other.close();
 });
 
 test("a tab that is killed while it makes a wallet leaves none, or a whole one", async () => {

@@ -6,6 +6,7 @@ use std::{
     io,
     path::PathBuf,
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use serde::Deserialize;
@@ -87,9 +88,10 @@ pub fn mount(slots: Vec<Slot>) -> Result<(), JsError> {
 }
 
 #[wasm_bindgen]
-pub async fn call(call: String) -> String {
+pub async fn call(call: String, waited_ms: f64) -> String {
     static HOST: LazyLock<Host> = LazyLock::new(Host::default);
-    HOST.answer(call).await
+    HOST.answer(call, Duration::from_millis(waited_ms as u64))
+        .await
 }
 
 /// What another program would do with the file itself.
