@@ -135,10 +135,13 @@ impl Host {
                 .into(),
             Call::ParseRequest { uri } => values::request(&uri.0),
             Call::VerifyReceipt(receipt) => receipt.verify().await?,
-            Call::Open(opening) => plain(match &mut *self.0.lock().await {
-                Some(opened) => opening.join(opened).await?,
-                none => *none = Some(opening.open().await?.into()),
-            }),
+            Call::Open(opening) => {
+                match &mut *self.0.lock().await {
+                    Some(opened) => opening.join(opened).await?,
+                    none => *none = Some(opening.open().await?.into()),
+                }
+                Value::Null
+            }
             Call::Close {} => {
                 if let Some(opened) = self.0.lock().await.take() {
                     opened.wallet.close().await;

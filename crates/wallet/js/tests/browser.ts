@@ -119,3 +119,17 @@ test("a gateway refuses what is not one whole request, and tells any page so", a
   assert.deepEqual(await post([], "other"), [404, undefined]);
   assert.equal((await fetch(`http://${gateways[0]}/session`)).status, 400);
 });
+
+test("a page takes the client.json of earlier releases as it is", async () => {
+  const page = await barePage();
+  for (const name of ["client-1.json", "client-5.json"]) {
+    const address = page.evaluate(
+      async ({ name, network }) => {
+        return (await tally.createWallet(name, { network, phrase: await tally.newPhrase() })).address();
+      },
+      { name, network: readFileSync(name, "utf8") },
+    );
+    assert.match(await address, /^tally1/);
+  }
+  await page.close();
+});

@@ -73,7 +73,7 @@ impl Web {
         let served = (http1::Builder::new().timer(TokioTimer::new()))
             .header_read_timeout(LONGEST_IDLE)
             .max_buf_size(HEAD_BYTES)
-            .serve_connection(TokioIo::new(socket), service_fn(|it| answer(it)))
+            .serve_connection(TokioIo::new(socket), service_fn(answer))
             .with_upgrades();
         timeout(LONGEST_LIFE, served).await.ok()?.ok()?;
         let (upgrade, caller) = upgraded.into_inner()?;
