@@ -247,11 +247,14 @@ impl Wire {
         (&*self.tls.get_ref().0.stream as &dyn std::any::Any).downcast_ref()
     }
 
+    #[cfg(not(target_family = "wasm"))]
     pub(crate) fn segments(&self) -> Option<Segments> {
-        cfg_select! {
-            target_family = "wasm" => None,
-            _ => Segments::of(self.tcp()?),
-        }
+        Segments::of(self.tcp()?)
+    }
+
+    #[cfg(target_family = "wasm")]
+    pub(crate) fn segments(&self) -> Option<Segments> {
+        None
     }
 
     fn fill(&mut self, context: &mut Context<'_>) -> io::Result<()> {
