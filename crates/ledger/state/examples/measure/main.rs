@@ -201,10 +201,11 @@ impl Bench {
                         checkpoints.prune().expect(SOUND);
                         println!("  checkpoint in {:.1?}, {}", started.elapsed(), memory());
                     }
-                    let cpu = (cpu_of("checkpoint") - saving_before) / blocks as u32;
+                    let cpu = cpu_of("saver") + cpu_of("checkpoint") - saving_before;
+                    let cpu = cpu / blocks as u32;
                     println!("  checkpoints: CPU {cpu:.1?} a block");
                 };
-                let saver = thread::Builder::new().name("checkpoint".into());
+                let saver = thread::Builder::new().name("saver".into());
                 saver.spawn_scoped(scope, save).expect("a thread to spare");
             }
             let mut is_due = false;
