@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use tally_protocol::sparse::Key;
 
 use crate::StorageError;
-use crate::tree::{Leaf, Tree, prefix};
+use crate::tree::{Leaf, Tree, prefix, read_ahead};
 
 const MENTIONS_AHEAD: usize = 8;
 
@@ -63,6 +63,7 @@ impl<L: Leaf> Touched<L> {
             }));
         }
 
+        read_ahead(parts.iter().map(|it| (&it.tree, &keys[it.places.clone()])));
         let fetch = |part: &mut Part<L>| part.tree.fetch(&keys[part.places.clone()]);
         parts.par_iter_mut().with_max_len(1).try_for_each(fetch)?;
         let mut leaves = vec![None; keys.len()];

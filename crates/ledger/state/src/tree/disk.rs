@@ -16,7 +16,7 @@ pub(crate) const PATCH_EXTENSION: &str = "patch";
 
 pub(super) struct Disk<L> {
     pub files: Arc<PageFiles>,
-    top: Pointer,
+    pub top: Pointer,
     pub patch: Patch<L>,
 }
 

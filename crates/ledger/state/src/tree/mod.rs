@@ -17,6 +17,7 @@ mod page_files;
 mod pages;
 mod patch;
 mod plan;
+mod read_ahead;
 mod runs;
 mod spares;
 #[cfg(test)]
@@ -37,6 +38,7 @@ use pack::Pack;
 use page_files::PageRef;
 pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
 pub(crate) use plan::Plan;
+pub(crate) use read_ahead::read_ahead;
 pub(crate) use runs::{Lacking, RUN_EXTENSION, Run, Stack};
 pub(crate) use spares::SparesByKey;
 

@@ -80,17 +80,7 @@ impl PageFiles {
         let (mut bytes, mut uncached) = (Vec::new(), Vec::new());
         let mut read = |pages: &[(PageRef, T)], waits: bool| {
             let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
-            let Some((file, _)) =
-                (self.0.get(usize::from(first.file))).filter(|(_, info)| last.end() <= info.bytes)
-            else {
-                return Err(self.damaged(first, "a page points outside the files"));
-            };
-            bytes.resize((last.end() - first.start()) as usize, 0);
-            let is_read = file.open().and_then(|file| match waits {
-                true => (file.read_exact_at(&mut bytes, first.start())).map(|()| true),
-                false => Ok(read_or_ask_for(&file, &mut bytes, first.start())),
-            });
-            if !is_read.map_err(StorageError::reading(file.path()))? {
+            if !self.read_span(first, last, waits, &mut bytes)? {
                 return Ok(false);
             }
             for &(page, beside) in pages {
@@ -109,6 +99,28 @@ impl PageFiles {
         }
         count_read(pages.iter().map(|(page, _)| usize::from(page.len)).sum());
         (uncached.into_iter()).try_for_each(|together| read(together, true).map(drop))
+    }
+
+    /// Fills `bytes` from the start of one page to the end of another in its file. Unless it
+    /// `waits`, it only starts the disk on bytes that are not cached, and returns false.
+    pub fn read_span(
+        &self,
+        first: PageRef,
+        last: PageRef,
+        waits: bool,
+        bytes: &mut Vec<u8>,
+    ) -> Result<bool, StorageError> {
+        let Some((file, _)) =
+            (self.0.get(usize::from(first.file))).filter(|(_, info)| last.end() <= info.bytes)
+        else {
+            return Err(self.damaged(first, "a page points outside the files"));
+        };
+        bytes.resize((last.end() - first.start()) as usize, 0);
+        let is_read = file.open().and_then(|file| match waits {
+            true => (file.read_exact_at(bytes, first.start())).map(|()| true),
+            false => Ok(read_or_ask_for(&file, bytes, first.start())),
+        });
+        is_read.map_err(StorageError::reading(file.path()))
     }
 
     pub fn damaged(&self, page: PageRef, problem: &'static str) -> StorageError {
