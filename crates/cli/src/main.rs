@@ -13,6 +13,8 @@ mod balancers;
 mod control;
 mod credential;
 mod demo;
+mod export;
+mod following;
 mod init;
 mod look_up;
 mod network;
@@ -100,6 +102,8 @@ enum Command {
     Upgrade(upgrade::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
     Audit(tally_audit::Args),
+    /// Print the ledger's transactions and blocks as lines of JSON.
+    Export(export::Args),
     /// Serve a network's read-only live page.
     Page(page::Args),
     /// Show a block, checked against its block proof.
@@ -185,6 +189,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Tier(args) => tier::run(args).await,
         Command::Upgrade(args) => upgrade::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
+        Command::Export(args) => export::run(args).await,
         Command::Page(args) => page::run(args).await,
         Command::Block(args) => look_up::block(args).await,
         Command::Account(args) => look_up::account(args).await,

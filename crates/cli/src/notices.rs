@@ -10,19 +10,20 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
 use serde_json::json;
-use tally_client::{CheckedReader, ReadError};
 use tally_kernel::Address;
 use tally_node::files;
-use tally_protocol::{Header, NetworkId, Tag};
-use tally_timing::RETRY_PAUSE;
-use tokio::time::{Instant, sleep};
+use tally_protocol::{Block, NetworkId, Tag};
+use tokio::time::Instant;
 
-use crate::{network::NetworkArg, process::shutdown_token};
+use crate::{
+    following::{Following, Until, cursor_of},
+    network::NetworkArg,
+    process::shutdown_token,
+};
 
-const BLOCKS_AT_ONCE: usize = 8;
 /// A line that names nobody comes this often, so that a restart need not go far back.
 const MARK_EVERY: Duration = Duration::from_secs(10);
 /// A file that is being written looks like a short list, and a needless push does no harm.
@@ -94,46 +95,6 @@ impl Mailboxes {
     }
 }
 
-/// A restored chain has other blocks at the same heights.
-fn cursor_of(header: &Header) -> String {
-    format!("{}-{:.16}", header.height, header.hash().to_string())
-}
-
-/// The height of `after`, if that is surely a block of this chain.
-async fn resume(ledger: &CheckedReader, tip: &Header, after: &str) -> Result<u64> {
-    let height = after.split_once('-').map_or(after, |(height, _)| height);
-    let is_bare = height == after;
-    let height: u64 = height.parse().context("--after takes a line's cursor")?;
-    if is_bare && tip.restored_ms == 0 && height <= tip.height {
-        return Ok(height);
-    }
-    // A first answer may be stale, so the chain ends only where it is seen to grow.
-    let mut end = tip.height;
-    let block = loop {
-        match ledger.header(height).await {
-            Ok(block) => break block,
-            Err(why) => pause_after(why).await,
-        }
-        let later = keep_trying(async || ledger.tip().await).await.height;
-        ensure!(
-            later == end || later >= height,
-            "the chain ends at block {later}: that height is mistyped, or was lost when the network was restored. {START_AGAIN}"
-        );
-        end = later;
-    };
-    match is_bare {
-        true => ensure!(
-            block.restored_ms == 0,
-            "the network was restored from a backup, so that height may be a lost block's: give the line's cursor. {START_AGAIN}"
-        ),
-        false => ensure!(
-            cursor_of(&block) == after,
-            "the chain has no such block: that cursor is mistyped, or was lost when the network was restored. {START_AGAIN}"
-        ),
-    }
-    Ok(height)
-}
-
 pub async fn run(args: Args) -> Result<()> {
     let shutdown = shutdown_token()?;
     shutdown
@@ -146,98 +107,42 @@ async fn follow(args: Args) -> Result<()> {
     let file = args.network.read()?;
     let mut mailboxes = Mailboxes::default();
     mailboxes.refresh(&args.addresses, &file.keyring.network())?;
-    let ledger = CheckedReader::to_network(&file)?;
-    let first = keep_trying(async || ledger.tip().await).await;
-    tokio::select! {
-        stopped = print_notices(&args, mailboxes, &ledger, &first) => stopped,
-        restored = until_restored(&ledger, &first) => restored,
-    }
+    let following = Following::new(&file, Until::Stopped, START_AGAIN).await?;
+    (following.while_unrestored(print_notices(&args, mailboxes, &following))).await
 }
 
-fn check_chain(header: &Header, first: &Header) -> Result<()> {
-    ensure!(
-        header.restored_ms <= first.restored_ms,
-        "the network was restored from a backup. {START_AGAIN}"
-    );
-    Ok(())
-}
-
-/// A restored chain answers the other reads only once it is as long as the lost one was.
-async fn until_restored(ledger: &CheckedReader, first: &Header) -> Result<()> {
-    loop {
-        sleep(RETRY_PAUSE).await;
-        if let Ok(tip) = ledger.any_tip().await {
-            check_chain(&tip, first)?;
-        }
-    }
-}
-
-async fn print_notices(
-    args: &Args,
-    mut mailboxes: Mailboxes,
-    ledger: &CheckedReader,
-    first: &Header,
-) -> Result<()> {
-    let genesis = ledger.headers().genesis();
-    let (network, interval) = (genesis.network(), genesis.shortest_interval());
+async fn print_notices(args: &Args, mut mailboxes: Mailboxes, following: &Following) -> Result<()> {
     let mut done = match &args.after {
-        Some(after) => resume(ledger, first, after).await?,
-        None => first.height,
+        Some(after) => following.resume(after).await?,
+        None => following.first().clone(),
     };
     let mut mark_at = Instant::now();
-    loop {
-        let tip = keep_trying(async || ledger.tip().await).await;
-        check_chain(&tip, first)?;
+    while let Some(tip) = following.tip_after(&done).await? {
         // Only now does the file hold every address that was listed before those blocks.
-        if let Err(why) = mailboxes.refresh(&args.addresses, &network) {
+        if let Err(why) = mailboxes.refresh(&args.addresses, &done.network) {
             eprintln!("going on with the good lines, and the addresses from before: {why:#}");
         }
-        if tip.height <= done {
-            sleep(interval / 2).await;
-        }
-        let block = async |height| {
-            (
-                height,
-                keep_trying(async || ledger.block(height).await).await,
-            )
+        let tags = |block: &Block| {
+            let notes = block.transactions().flat_map(|it| it.outputs());
+            Ok(Vec::from_iter(notes.map(|it| it.tag)))
         };
-        let blocks = stream::iter(done + 1..=tip.height)
-            .map(block)
-            .buffered(BLOCKS_AT_ONCE);
-        let mut blocks = std::pin::pin!(blocks);
-        while let Some((height, block)) = blocks.next().await {
-            let (header, now) = (&block.signed.header, Instant::now());
-            check_chain(header, first)?;
-            let tags = block
-                .transactions()
-                .flat_map(|it| it.outputs().map(|it| it.tag));
-            let paid = tags.flat_map(|tag| mailboxes.of(tag, now));
+        let mut blocks = std::pin::pin!(following.blocks(&done, tip, tags));
+        while let Some((header, tags)) = blocks.try_next().await? {
+            let now = Instant::now();
+            let paid = tags.into_iter().flat_map(|tag| mailboxes.of(tag, now));
             let paid: BTreeSet<_> = paid.map(Address::to_string).collect();
             if !paid.is_empty() || Instant::now() >= mark_at {
                 let mut out = BufWriter::new(io::stdout());
-                let line =
-                    json!({"height": height, "cursor": cursor_of(header), "addresses": paid});
+                let (height, cursor) = (header.height, cursor_of(&header));
+                let line = json!({"height": height, "cursor": cursor, "addresses": paid});
                 writeln!(out, "{line}")?;
                 out.flush()?;
                 mark_at = Instant::now() + MARK_EVERY;
             }
-            done = height;
+            done = header;
         }
     }
-}
-
-async fn keep_trying<T>(read: impl AsyncFn() -> Result<T, ReadError>) -> T {
-    loop {
-        match read().await {
-            Ok(answer) => return answer,
-            Err(why) => pause_after(why).await,
-        }
-    }
-}
-
-async fn pause_after(error: ReadError) {
-    eprintln!("trying again: {}", error.to_string().escape_debug());
-    sleep(RETRY_PAUSE).await;
+    Ok(())
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod events;
 mod history;
+mod mailbox;
 mod search;
 mod server;
 pub mod views;

@@ -101,7 +101,10 @@ fn rows(mut found: Found) -> Result<Vec<(String, String)>> {
         && block.transactions.len() > TRANSACTIONS_SHOWN
     {
         let hidden = block.transactions.drain(TRANSACTIONS_SHOWN..).len();
-        let advice = format!("{hidden} more: run `tally block {}`", block.header.height);
+        let advice = format!(
+            "{hidden} more: run `tally block {}`",
+            block.outline.header.height
+        );
         rest = Some(("not shown".to_owned(), advice));
     }
     Ok(views::rows(&found)?.into_iter().chain(rest).collect())

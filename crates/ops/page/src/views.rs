@@ -13,6 +13,8 @@ use tally_protocol::{
     Supply,
 };
 
+use crate::mailbox::{self, MailboxView};
+
 /// How many of an account's transactions are shown, unless more are asked for.
 pub const LATEST: u64 = 10;
 /// The last moment of the year 9999.
@@ -20,13 +22,20 @@ const LAST_DATE_MS: u64 = 253_402_300_799_999;
 
 #[derive(Serialize)]
 pub struct BlockView {
+    #[serde(flatten)]
+    pub outline: BlockOutline,
+    pub transactions: Vec<TransactionView>,
+}
+
+/// A block without its transactions.
+#[derive(Serialize)]
+pub struct BlockOutline {
     hash: Hash,
     #[serde(flatten)]
     pub header: Header,
     attested_by: Vec<u8>,
     rejected_count: usize,
     directives: Vec<String>,
-    pub transactions: Vec<TransactionView>,
 }
 
 #[derive(Serialize)]
@@ -34,6 +43,7 @@ pub struct TransactionView {
     id: IntentId,
     account: AccountId,
     nonce: u64,
+    kind: &'static str,
     nullifiers: Vec<Nullifier>,
     notes: Vec<Hash>,
     minted: Option<u64>,
@@ -50,6 +60,9 @@ pub struct AccountView {
     pub proved_at_height: u64,
     /// The latest, newest first.
     transactions: Vec<PastTransaction>,
+    /// Only for an address, since an account's id does not name its mailbox.
+    sent_to_address: Option<MailboxView>,
+    not_known: &'static str,
 }
 
 #[derive(Serialize)]
@@ -87,8 +100,16 @@ pub async fn block(reader: &CheckedReader, height: Option<u64>) -> Result<BlockV
 
 impl BlockView {
     pub(crate) fn of(block: &Block) -> Self {
+        Self {
+            outline: BlockOutline::of(block),
+            transactions: block.transactions().map(transaction).collect(),
+        }
+    }
+}
+
+impl BlockOutline {
+    pub fn of(block: &Block) -> Self {
         let entries = || block.entries.iter().map(|judged| &judged.entry);
-        let transactions: Vec<_> = block.transactions().map(transaction).collect();
         let ordered: usize = entries().map(|entry| entry.intents().len()).sum();
         Self {
             hash: block.signed.header.hash(),
@@ -99,9 +120,8 @@ impl BlockView {
                 .iter()
                 .map(|word| word.replica)
                 .collect(),
-            rejected_count: ordered - transactions.len(),
+            rejected_count: ordered - block.transactions().count(),
             directives: entries().filter_map(directive).collect(),
-            transactions,
         }
     }
 }
@@ -111,7 +131,9 @@ pub async fn account(
     id_or_address: &str,
     latest: u64,
 ) -> Result<AccountView> {
-    let account = parse_account(&reader.headers().genesis().network(), id_or_address)?;
+    let network = reader.headers().genesis().network();
+    let account = parse_account(&network, id_or_address)?;
+    let address = Address::parse(&network, id_or_address.trim()).ok();
     let (tip, state) = reader.account(account).await?;
     let AccountAnswer { control, .. } = reader.ask(Call::Account(account)).await?;
     Ok(AccountView {
@@ -129,6 +151,14 @@ pub async fn account(
         transactions: match state {
             Some(leaf) => latest_transactions(reader, account, leaf, latest).await?,
             None => Vec::new(),
+        },
+        sent_to_address: match address {
+            Some(address) => Some(mailbox::view(reader, address.mailbox(), &tip, latest).await?),
+            None => None,
+        },
+        not_known: match address {
+            Some(_) => "amounts, the balance, and which of those notes have been claimed",
+            None => "amounts, the balance, and what was sent to it: give its address to see that",
         },
     })
 }
@@ -199,7 +229,7 @@ async fn latest_transactions(
     Ok(found)
 }
 
-pub(crate) fn date(header: &Header) -> String {
+pub fn date(header: &Header) -> String {
     let time = UNIX_EPOCH + Duration::from_millis(header.time_ms.min(LAST_DATE_MS));
     humantime::format_rfc3339_millis(time).to_string()
 }
@@ -251,7 +281,7 @@ fn flatten(name: String, value: Value, rows: &mut Vec<(String, String)>) {
     }
 }
 
-pub(crate) fn transaction(intent: &Intent) -> TransactionView {
+pub fn transaction(intent: &Intent) -> TransactionView {
     let (minted, redeemed) = match intent.supply() {
         Supply::Unchanged => (None, None),
         Supply::Mint(amount) => (Some(amount), None),
@@ -261,6 +291,13 @@ pub(crate) fn transaction(intent: &Intent) -> TransactionView {
         id: intent.id(),
         account: intent.account(),
         nonce: intent.nonce(),
+        kind: match intent.supply() {
+            Supply::Mint(_) => "mint",
+            Supply::Redeem(_) => "redemption",
+            Supply::Unchanged if intent.moves_nothing() => "void_or_change_of_keys",
+            Supply::Unchanged if intent.is_claim() => "claim",
+            Supply::Unchanged => "payment",
+        },
         nullifiers: intent.nullifiers().collect(),
         notes: intent.outputs().map(|output| output.commitment).collect(),
         minted,
