@@ -24,16 +24,16 @@ const LAST_DATE_MS: u64 = 253_402_300_799_999;
 pub struct BlockView {
     #[serde(flatten)]
     pub outline: BlockOutline,
+    attested_by: Vec<u8>,
     pub transactions: Vec<TransactionView>,
 }
 
-/// A block without its transactions.
+/// A block without its transactions. Every server gives the same.
 #[derive(Serialize)]
 pub struct BlockOutline {
     hash: Hash,
     #[serde(flatten)]
     pub header: Header,
-    attested_by: Vec<u8>,
     rejected_count: usize,
     directives: Vec<String>,
 }
@@ -102,6 +102,12 @@ impl BlockView {
     pub(crate) fn of(block: &Block) -> Self {
         Self {
             outline: BlockOutline::of(block),
+            attested_by: block
+                .signed
+                .attestations
+                .iter()
+                .map(|word| word.replica)
+                .collect(),
             transactions: block.transactions().map(transaction).collect(),
         }
     }
@@ -114,12 +120,6 @@ impl BlockOutline {
         Self {
             hash: block.signed.header.hash(),
             header: block.signed.header.clone(),
-            attested_by: block
-                .signed
-                .attestations
-                .iter()
-                .map(|word| word.replica)
-                .collect(),
             rejected_count: ordered - block.transactions().count(),
             directives: entries().filter_map(directive).collect(),
         }
