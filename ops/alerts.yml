@@ -82,7 +82,7 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations:
-          summary: No dispatcher has a prover
+          summary: No dispatcher has a prover that answers in time
       - alert: TallyPaymentsStuck
         expr: tally_stuck_seconds > 10
         labels: { severity: page }

@@ -129,7 +129,12 @@ impl Survey {
             return Some(Reason::new("no dispatcher is ready", ""));
         }
         if self.ready(Role::Dispatcher).all(|it| slots(it) == 0.0) {
-            return Some(Reason::new("the pool has no provers", ""));
+            // A prover that is late with a proof gets no other, so its slots do not count.
+            let is_busy = |it| self.metric(it, "pool_slots_busy") > 0.0;
+            return Some(match self.ready(Role::Dispatcher).any(is_busy) {
+                true => Reason::new("every prover is late with its proofs", ""),
+                false => Reason::new("the pool has no provers", ""),
+            });
         }
         // An idle gateway shows nothing either way, so one that is stuck is enough.
         self.ready(Role::Gateway).find_map(|gateway| {
@@ -375,6 +380,8 @@ mod tests {
     fn ready_nodes_are_not_enough() {
         assert_eq!(verdict(&[], "tally_pool_slots 4"), "Payments work");
         assert!(verdict(&[], "tally_pool_slots 0").ends_with("no provers"));
+        let late = verdict(&[], "tally_pool_slots 0\ntally_pool_slots_busy 4");
+        assert!(late.ends_with("late with its proofs"), "{late}");
         let empty_blocks = verdict(&[], "tally_pool_slots 4\ntally_stuck_seconds 9");
         assert!(empty_blocks.ends_with("no receipt for 9 s"));
     }

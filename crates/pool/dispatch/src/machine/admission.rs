@@ -241,7 +241,7 @@ impl Dispatcher {
 
     /// The time to a proof for this place, if the pool stays as it is.
     pub(super) fn expected_wait(&self, now: Time, class: Class, place: Time) -> Duration {
-        self.proof_time + self.queueing_time(now, class, place)
+        self.next_proof_time() + self.queueing_time(now, class, place)
     }
 
     pub(super) fn queueing_time(&self, now: Time, class: Class, place: Time) -> Duration {

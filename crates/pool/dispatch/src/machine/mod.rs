@@ -337,13 +337,16 @@ impl Dispatcher {
         }
     }
 
-    /// A slot that would idle is worth a try, whose proof also corrects a time that is too high.
-    fn is_in_time(&self, start: Time, deadline: Time) -> bool {
-        let proof_time = match self.free_slots() > 0 && self.queue.counts().total() == 0 {
+    /// A pool with idle slots makes few proofs, so a time that it measured too high may be long out of date.
+    fn next_proof_time(&self) -> Duration {
+        match self.free_slots() > 0 && self.queue.counts().total() == 0 {
             true => self.proof_time.min(self.config.proof_time),
             false => self.proof_time,
-        };
-        start + proof_time + self.config.commit_margin + self.block_interval <= deadline
+        }
+    }
+
+    fn is_in_time(&self, start: Time, deadline: Time) -> bool {
+        start + self.next_proof_time() + self.config.commit_margin + self.block_interval <= deadline
     }
 
     /// Every change of a job's stage goes through here, which keeps the indexes true.

@@ -104,6 +104,21 @@ fn leases_grow_when_every_proof_is_slow() {
 }
 
 #[test]
+fn an_idle_pool_does_not_quote_the_time_of_a_slow_spell() {
+    let mut pool = Pool::new(4, 1);
+    let usual = pool.figures().expected_wait.payments;
+    for number in 0..30 {
+        pool.frozen.extend(0..4);
+        pool.ask(payment(number));
+        pool.run(secs(1));
+        pool.frozen.clear();
+        pool.run(secs(1));
+    }
+    assert!(pool.figures().proof_time > 2 * usual);
+    assert_eq!(pool.figures().expected_wait.payments, usual);
+}
+
+#[test]
 fn a_witness_that_kills_provers_is_given_up_and_stays_refused() {
     let mut pool = Pool::new(5, 1);
     pool.ask(payment(1));
