@@ -46,7 +46,6 @@ impl World {
     fn cut_every_gateways_power(&mut self) -> Result<()> {
         let mut gateways = (0..GATEWAYS).map(Node::Gateway);
         gateways.clone().for_each(|it| self.net.crash(it));
-        (self.gateways.iter_mut()).for_each(|it| it.keeps_its_disk = true);
         let outage = millis(&mut self.net.rng, 0..10_000);
         self.run_until(self.net.now + outage)?;
         gateways.try_for_each(|it| self.restart(it))

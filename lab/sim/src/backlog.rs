@@ -173,18 +173,6 @@ impl World {
     /// With no pause between them, and no time to finish a job.
     fn roll_gateways(&mut self) -> Result<()> {
         for index in 0..GATEWAYS {
-            let latest = self.net.now + LONG;
-            self.gateways[index]
-                .machine
-                .drain(self.epoch + self.net.now);
-            while (self.gateways[index]
-                .machine
-                .figures(self.epoch + self.net.now))
-            .holds_last_copies
-            {
-                ensure!(self.net.now < latest, "gateway {index} does not stop");
-                self.watch(TICK)?;
-            }
             self.net.crash(Node::Gateway(index));
             self.restart(Node::Gateway(index))?;
         }

@@ -219,14 +219,7 @@ impl World {
             Node::Replica(index) => self.reopen_replica(index)?,
             Node::Mirror(index) => self.mirrors[index] = Mirror::new(net.now, index, setting)?,
             Node::Gateway(index) => {
-                let mut journal = std::mem::take(&mut self.gateways[index].journal);
-                let is_kept = self.gateways[index].keeps_its_disk || setting.journal_jobs.is_some();
-                if !is_kept && net.rng.random() {
-                    net.note(node, "gateways wiped");
-                    journal.clear();
-                }
                 self.gateways[index] = Gateway::new(index, self.epoch, net, setting);
-                self.gateways[index].journal = journal;
             }
             Node::Dispatcher(index) => self.dispatchers[index] = pool::dispatcher(index, setting),
             Node::Prover(index) => self.provers[index] = Prover::new(net, setting)?,
@@ -285,7 +278,6 @@ impl World {
         }
         self.log.members[index] = Member::after(replica.tip_taken);
         self.replicas.insert(index, replica);
-        self.rosters.remove(&index);
         if self.log.leader == Some(index) {
             self.begin_term(None);
         }

@@ -11,7 +11,6 @@ use tally_gateway_machine::{
 };
 use tally_pool_link::Router;
 use tally_protocol::{Grant, SigningKey};
-use tally_timing::STALL;
 
 use crate::door::Caller;
 use crate::network::{Kind, LinkId, Network, Node};
@@ -22,14 +21,8 @@ use crate::world::World;
 pub struct Gateway {
     pub machine: machine::Gateway<Caller>,
     pub router: Router,
-    /// On its disk, which outlives it.
-    pub journal: BTreeMap<u64, pb::JournalSegment>,
-    /// Or else its next start may find the disk empty.
-    pub keeps_its_disk: bool,
     /// By dispatcher.
     pub pool_links: BTreeMap<usize, LinkId>,
-    /// By gateway.
-    peer_links: BTreeMap<usize, LinkId>,
     feed: (LinkId, StreamId),
     offers: (LinkId, StreamId),
 }
@@ -42,8 +35,6 @@ impl Gateway {
             keyring: setting.keyring().clone(),
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
-            datagram_key: None,
-            has_gateway_list: true,
             cores: 2,
             run: net.now.as_micros() as u64 + 1,
             near_replicas: Vec::from_iter(
@@ -53,10 +44,7 @@ impl Gateway {
         Self {
             machine: machine::Gateway::new(epoch + net.now, config),
             router: Router::default(),
-            journal: BTreeMap::new(),
-            keeps_its_disk: false,
             pool_links: BTreeMap::new(),
-            peer_links: BTreeMap::new(),
             feed: (0, 0),
             offers: (0, 0),
         }
@@ -70,18 +58,11 @@ fn body(heard: Heard) -> ReplyBody {
 
 impl World {
     pub fn start_gateway(&mut self, index: usize) {
-        for (number, segment) in self.gateways[index].journal.clone() {
-            self.gateways[index].machine.recover(number, segment);
-        }
         self.net
             .every(Node::Gateway(index), tally_pool_link::TICK, move |world| {
                 world.gateways[index].router.handle_tick(world.net.now);
                 Ok(())
             });
-        for peer in (0..self.setting.gateways).filter(|peer| *peer != index) {
-            let is_near = self.setting.are_near(index, peer);
-            (self.gateways[index].machine).meet(self.epoch + self.net.now, peer as u32, is_near);
-        }
         (0..self.setting.dispatchers).for_each(|to| self.dial_as_gateway(index, to));
         if self.net.has_capacity(Node::Gateway(index)) {
             self.net
@@ -91,7 +72,6 @@ impl World {
                 });
         }
         self.introduce_mirrors(index);
-        self.keep_calling_rosters(index);
     }
 
     pub fn introduce_mirrors(&mut self, index: usize) {
@@ -151,33 +131,11 @@ impl World {
             }
             let Some(output) = machine.poll_output(now) else {
                 let due = machine.poll_timeout() - self.epoch;
-                if let Some(write) = machine.poll_journal(now) {
-                    self.write_journal(index, write);
-                }
                 self.net.wake(Node::Gateway(index), due);
                 return Ok(());
             };
             self.carry_out(index, output)?;
         }
-    }
-
-    /// A crash loses the write that is under way.
-    fn write_journal(&mut self, index: usize, write: machine::JournalWrite) {
-        const SYNC: std::time::Duration = std::time::Duration::from_millis(5);
-        self.net.after(Node::Gateway(index), SYNC, move |world| {
-            let journal = &mut world.gateways[index].journal;
-            journal.retain(|number, _| !write.obsolete.contains(number));
-            let segments = journal.values().chain(write.segment.iter().map(|it| &it.1));
-            let jobs = segments.map(|it| it.jobs.len()).sum();
-            if world.setting.journal_jobs.is_some_and(|room| room < jobs) {
-                world
-                    .net
-                    .note(Node::Gateway(index), "writes to a full disk");
-                return world.tell_gateway(index, |it, now| it.handle_journal_failed(now));
-            }
-            journal.extend(write.segment);
-            world.tell_gateway(index, |it, now| it.handle_journal_written(now))
-        });
     }
 
     fn carry_out(&mut self, index: usize, output: Output<Caller>) -> Result<()> {
@@ -244,18 +202,6 @@ impl World {
                 let link = (self.net).open(node, Node::Replica(replica), SILENCE, ended(stream));
                 self.gateways[index].offers = (link, stream);
                 self.open_stream(node, replica, link);
-            }
-            Output::Bulletin(peer, bulletin) => {
-                let (peer, net) = (peer as usize, &mut self.net);
-                let link = self.gateways[index].peer_links.entry(peer).or_default();
-                if net.peer(*link, node).is_none() {
-                    *link = net.open(node, Node::Gateway(peer), STALL, |_| Ok(()));
-                }
-                net.send(*link, node, Kind::Bulletin.of(&bulletin), move |world| {
-                    world.tell_gateway(peer, |it, now| {
-                        it.handle_bulletin(now, index as u32, bulletin)
-                    })
-                });
             }
             Output::Offer(offered) => self.offer(node, self.gateways[index].offers.0, offered),
         }

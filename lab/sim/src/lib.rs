@@ -30,7 +30,6 @@ mod regions;
 mod replica;
 mod rivals;
 mod rogue;
-mod roster;
 mod setting;
 mod users;
 mod world;

@@ -1,4 +1,4 @@
-//! A storm over three gateways with small disks and a short pool. Each account has two devices, which
+//! A storm over three gateways and a short pool. Each account has two devices, which
 //! send rivals for one nonce and never call again, so nothing mends a promise that is broken.
 
 use std::time::Duration;
@@ -25,7 +25,6 @@ pub fn rivals_in_a_storm(seed: u64, print_trace: bool) -> Result<Summary> {
     let owners = Vec::from_iter((0..ACCOUNTS).map(|_| SigningKey::from_seed(&net.rng.random())));
     let setting = Setting {
         gateways: 3,
-        journal_jobs: Some(pick(&mut net.rng, &[20, 2000])),
         provers: 1,
         queue_bytes: usize::MAX / 2,
         ..Setting::draw(&mut net.rng, 0, &owners)?
@@ -136,11 +135,8 @@ impl World {
         self.oracle.promised.check_kept()?;
         for (index, it) in self.gateways.iter().enumerate() {
             let figures = it.machine.figures(self.epoch + self.net.now);
-            let left = [figures.jobs, figures.dormant_jobs, it.journal.len()];
-            ensure!(
-                left == [0; 3],
-                "gateway {index} still has jobs, copies or segments: {left:?}"
-            );
+            let left = figures.jobs;
+            ensure!(left == 0, "gateway {index} still has {left} jobs");
         }
         Ok(())
     }

@@ -43,8 +43,6 @@ pub struct Setting {
     pub datagram_keys: Vec<SealingKey>,
     /// Those clients' timing.
     pub patience: Patience,
-    /// How many jobs fit in a gateway's journal. Such disks are small, and are never wiped.
-    pub journal_jobs: Option<usize>,
     pub provers: usize,
     /// What a dispatcher may hold. The small size is a few jobs.
     pub queue_bytes: usize,
@@ -102,7 +100,6 @@ impl Setting {
             zones: 1,
             patience: Patience::PHONE,
             datagram_keys: Vec::new(),
-            journal_jobs: None,
             provers: 2,
             queue_bytes: 2 << 30,
             resident_eras: 2,

@@ -21,7 +21,6 @@ use crate::oracle::Oracle;
 use crate::pool::{self, Prover};
 use crate::replica::{Mirror, Replica};
 use crate::rogue::Rogue;
-use crate::roster::Rosters;
 use crate::setting::{ACCOUNTS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::ACCOUNT_OF_DEVICE;
 
@@ -74,7 +73,6 @@ pub struct World {
     pub dispatchers: Vec<Dispatcher>,
     pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
-    pub rosters: Rosters,
     pub rogue: Rogue,
     pub business: Option<Business>,
     pub crowd: Option<Crowd>,
@@ -165,7 +163,6 @@ impl World {
                 .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
-            rosters: Rosters::default(),
             business: None,
             crowd: None,
             doors: BTreeMap::new(),

@@ -52,7 +52,6 @@ pub struct Block {
     pub(crate) rejected: Vec<(IntentId, Rejection)>,
     pub(crate) revoked: Vec<PublicKey>,
     pub(crate) requirements: Option<Requirements>,
-    pub(crate) gateways: Vec<u32>,
     pub(crate) leader: Option<u32>,
     /// Until the chain takes them.
     pub(crate) notes: Option<Notes>,
@@ -93,7 +92,6 @@ impl Block {
                 .transpose()?,
             overflowed_tags: unpack(&cut.overflowed_tags, Tag)?,
             indexes: cut.indexes,
-            gateways: cut.gateways,
             leader: cut.leader,
             notes: Some(notes),
         })

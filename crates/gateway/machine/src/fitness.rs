@@ -6,17 +6,14 @@
 use std::time::{Duration, Instant};
 
 use smart_default::SmartDefault;
-use tally_api::{Cause, Refusal, pb::bulletin::State};
+use tally_api::{Cause, Refusal};
 use tally_health::Health;
 use tally_pool_link::Outlook;
 use tally_timing::STALL;
 
-use crate::{
-    limits::{
-        BLOCKS_AHEAD, FAR_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_COMMIT,
-        LONGEST_PROBATION, PROVERS_COME_WITHIN, SENDING_AWAY_STEP, SILENCE, TICK,
-    },
-    peers::Standing,
+use crate::limits::{
+    BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_COMMIT, LONGEST_PROBATION,
+    PROVERS_COME_WITHIN, SENDING_AWAY_STEP, SILENCE, TICK,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -33,8 +30,6 @@ pub enum Unfit {
     NotStoring,
     #[error("this gateway or its link is much slower than another")]
     Slow,
-    #[error("this gateway reaches neither the other gateways nor most replicas")]
-    OutOfTouch,
 }
 
 impl Unfit {
@@ -79,16 +74,12 @@ pub(crate) enum PoolReach {
 pub(crate) struct Signs {
     /// The tip's height, and when the next block is overdue.
     pub tip: Option<(u64, Instant)>,
+    pub tip_came: Option<Instant>,
     pub is_revoked: bool,
     pub any_replica_serves: bool,
     pub reaches_most_replicas: bool,
     /// Between two blocks, unless there is an outage.
     pub longest_gap: Duration,
-    /// Most other gateways fell silent when the blocks did, as when this one's zone is cut off.
-    pub lost_its_peers: bool,
-    pub hears_all_peers: bool,
-    pub is_out_of_touch: bool,
-    pub peers_height: Option<u64>,
     pub delay: Duration,
     pub stuck_since: Option<Instant>,
     pub log_answers: bool,
@@ -100,7 +91,7 @@ pub(crate) struct Fitness {
     #[default(Some(Unfit::Starting))]
     unfit: Option<Unfit>,
     unfit_since: Option<Instant>,
-    draining_since: Option<Instant>,
+    is_draining: bool,
     health: Health<Instant>,
     /// The best other gateway's delay, and when it was heard.
     others: Option<(Duration, Instant)>,
@@ -108,6 +99,10 @@ pub(crate) struct Fitness {
     /// Since when no prover, and no dispatcher, has been within reach.
     no_provers_since: Option<Instant>,
     no_pool_since: Option<Instant>,
+    /// When it went from reaching most dispatchers to reaching fewer, if it still does.
+    lost_most_at: Option<Instant>,
+    /// The leader's last word on whether another gateway reaches a prover, and when that came.
+    others_reach_pool: Option<(bool, Instant)>,
     /// Since when another gateway has reached a prover, and this one none.
     proverless_alone_since: Option<Instant>,
     /// The tip's height, and since when the pool has known a later block.
@@ -135,24 +130,19 @@ impl Fitness {
             .filter(|it| *it != Unfit::Slow || draw <= last_to_go)
     }
 
-    /// As other gateways are told it.
-    pub fn standing(&self, now: Instant) -> Standing {
-        let state = match self.unfit {
-            _ if !self.has_pool(now) => State::Stuck,
-            None => State::Well,
-            Some(Unfit::Slow) => State::Slow,
-            Some(Unfit::Draining) => State::Stopping,
-            Some(_) => State::Stuck,
-        };
-        Standing {
-            state,
-            leaving: self.draining_since,
-            reaches_prover: self.pool.wait.is_some(),
-        }
+    /// Otherwise the leader has other gateways adopt its reservations.
+    pub fn can_finish_jobs(&self, now: Instant) -> bool {
+        self.has_pool(now) && matches!(self.unfit, None | Some(Unfit::Slow))
     }
 
-    pub fn drain(&mut self, now: Instant) {
-        self.draining_since.get_or_insert(now);
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    /// Most dispatchers answer. If none of them has a later block, then nobody has, and no caller
+    /// would do better at another gateway.
+    pub fn reaches_most_dispatchers(&self) -> bool {
+        self.pool.reaches_most
     }
 
     /// `None` means that no other gateway takes wallets, so this one must. Only fresh word shows that
@@ -171,21 +161,35 @@ impl Fitness {
         let since = |since: Option<Instant>| since.unwrap_or(now);
         self.no_provers_since = (outlook.wait.is_none()).then(|| since(self.no_provers_since));
         self.no_pool_since = (outlook.height.is_none()).then(|| since(self.no_pool_since));
+        let lost_most_at = self.lost_most_at.or(self.pool.reaches_most.then_some(now));
+        self.lost_most_at = lost_most_at.filter(|_| !outlook.reaches_most);
         self.pool = outlook;
     }
 
+    /// `None` means that there is no other gateway.
+    pub fn hear_of_pool(&mut self, now: Instant, others_reach_it: Option<bool>) {
+        self.others_reach_pool = others_reach_it.map(|it| (it, now));
+    }
+
+    fn others_reach_pool(&self, now: Instant) -> Option<bool> {
+        let fresh = self.others_reach_pool.filter(|it| now < it.1 + STALL);
+        fresh.map(|(they_do, _)| they_do)
+    }
+
     /// A pool with no prover at all is no gateway's fault.
-    pub fn compare_pools(&mut self, now: Instant, another_reaches_prover: bool) {
-        let is_alone = another_reaches_prover && self.no_provers_since.is_some();
+    pub fn compare_pools(&mut self, now: Instant) {
+        let is_alone = self.others_reach_pool(now) == Some(true) && self.no_provers_since.is_some();
         self.proverless_alone_since = is_alone.then(|| self.proverless_alone_since.unwrap_or(now));
     }
 
-    pub fn pool_reach(&self, now: Instant, hears_all_peers: bool) -> PoolReach {
+    pub fn pool_reach(&self, now: Instant) -> PoolReach {
         let is_passed_over =
             (self.proverless_alone_since).is_some_and(|it| now + TICK >= it + SILENCE);
         match self.has_pool(now) {
             true => PoolReach::Reached,
-            false if hears_all_peers && !is_passed_over => PoolReach::LostByAll,
+            false if self.others_reach_pool(now).is_some() && !is_passed_over => {
+                PoolReach::LostByAll
+            }
             false => PoolReach::LostHere,
         }
     }
@@ -228,10 +232,10 @@ impl Fitness {
     }
 
     /// Blocks that go on while it reaches no replica show that the fault is its own. They may come
-    /// from a mirror. Before its first block it goes by the other gateways'.
+    /// from a mirror. Before its first block it goes by the dispatchers'.
     fn is_left_behind(&mut self, now: Instant, signs: &Signs) -> bool {
         let has_replicas = signs.any_replica_serves || signs.reaches_most_replicas;
-        let height = signs.tip.map(|(height, _)| height).or(signs.peers_height);
+        let height = signs.tip.map(|(height, _)| height).or(self.pool.height);
         // A block may also come just after an outage begins, or just before a probe shows its end.
         (self.left_behind).take_if(|[_, last]| has_replicas || now > *last + signs.longest_gap);
         if std::mem::replace(&mut self.height, height) < height && !has_replicas {
@@ -251,8 +255,10 @@ impl Fitness {
         // Nobody stores anything between the last block before an outage and the first after it.
         (self.passed_over).take_if(|_| signs.tip.is_some_and(|(_, overdue)| now > overdue));
         let is_cut_off = signs.tip.is_some_and(|(height, overdue)| {
-            let is_alone =
-                (self.pool.height.is_none() && !signs.hears_all_peers) || signs.lost_its_peers;
+            // A zone that is cut off keeps its own dispatchers, and loses the rest with the blocks.
+            let lost_most_then = (self.lost_most_at.zip(signs.tip_came))
+                .is_some_and(|(lost, came)| lost.max(came) - lost.min(came) < 2 * STALL);
+            let is_alone = self.pool.height.is_none() || lost_most_then;
             let reaches_nobody = !signs.any_replica_serves && is_alone;
             let behind = self.behind_pool.filter(|(then, _)| *then == height);
             self.behind_pool =
@@ -263,8 +269,7 @@ impl Fitness {
                 now >= since + SILENCE && (!is_after_outage || now >= since + LONGEST_BLOCK)
             });
             let pool_is_ahead = has_had_time && self.pool.height > Some(height + BLOCKS_AHEAD / 2);
-            let peer_is_ahead = signs.peers_height > Some(height + FAR_AHEAD);
-            now > overdue && (reaches_nobody || pool_is_ahead || peer_is_ahead)
+            now > overdue && (reaches_nobody || pool_is_ahead)
         });
         // A log that works off a backlog stores each gateway's part in turn.
         let patience = if signs.log_answers {
@@ -276,13 +281,12 @@ impl Fitness {
             last >= first + patience || self.unfit == Some(Unfit::NotStoring)
         });
         let reasons = [
-            (self.draining_since.is_some(), Unfit::Draining),
+            (self.is_draining, Unfit::Draining),
             (self.is_left_behind(now, signs), Unfit::CutOff),
             (signs.tip.is_none(), Unfit::Starting),
             (is_cut_off, Unfit::CutOff),
             (self.health.is_resting(now), Unfit::Slow),
             (signs.is_revoked, Unfit::Revoked),
-            (signs.is_out_of_touch, Unfit::OutOfTouch),
             (is_passed_over, Unfit::NotStoring),
         ];
         let unfit = reasons

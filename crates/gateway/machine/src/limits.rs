@@ -103,47 +103,10 @@ pub const LONGEST_CLEARING: Duration = part(SHORTEST_CLEARING, 3, 1);
 /// Meanwhile so many more calls for outcomes follow each new job. That is two thirds of the work.
 pub const OUTCOMES_WHILE_CLEARING: usize = 16;
 
-// Standing by for other gateways.
+// Promises.
 
-/// A little under two ticks, so that it is every other one.
-pub const BULLETIN_PERIOD: Duration = part(TICK, 3, 2);
-/// Word of promised payments is gathered for this long, so that a surge sends few more bulletins.
-pub const ANNOUNCE_WITHIN: Duration = part(TICK, 1, 5);
-/// About as many bytes as a bulletin's copies.
-pub const PROMISES_IN_BULLETIN: usize = 4096;
-/// A peer that is silent for this long keeps no copies, and its jobs are taken up. They are a second or
-/// more from their proofs, and a false alarm costs a second copy of each in the pool's queue.
-pub const PEER_SILENCE: Duration = part(STALL, 1, 2);
-/// A gateway calls each replica's roster this often. One that has called lately is running, though its
-/// peers may not hear it.
-pub const ROSTER_PERIOD: Duration = part(PEER_SILENCE, 1, 2);
-pub const ROSTER_MEMORY: Duration = part(ROSTER_PERIOD, 3, 1);
-/// A failed gateway's holds last this long, by when its standby has announced those that still have a job.
-pub const ORPHANED_HOLD: Duration = part(PEER_SILENCE, 3, 1);
-/// The operator renews it until a new rulebook is in a block. Every dispatcher in use has that before it ends.
-pub const PROMISES_PAUSE: Duration = part(STALL, 5, 2);
-/// Claims wait this long for an absent gateway whose journal is unknown, in case its standby is away too.
-/// Machines that lost power together are back within it. A capture or a claim that waited for longer
-/// could miss its window.
-pub const CLAIMS_WAIT: Duration = part(tally_timing::RESTART, 3, 1);
-/// A gateway that could not say "accepted" for this long raises an alarm. Strays last for about 70 s
-/// when blocks are at their longest.
+/// A gateway that could not say "accepted" for this long raises an alarm.
 pub const LONGEST_OBSTACLE: Duration = part(RESTART, 9, 1);
-/// Other gateways' jobs: as much as a gateway's own, since each job has one copy.
-pub const DORMANT_BYTES: usize = JOB_BYTES;
-pub const DORMANT_OVERHEAD_BYTES: usize = 320;
-/// A hold that no block has ended is looked at this often, to free its memory if it is over.
-pub const HOLD_REVIEW_PERIOD: Duration = RESTART;
-/// A block ends a hold or a dormant job, so each look at one has its account watched past the next.
-pub const HOLD_WATCH: Duration = part(HOLD_REVIEW_PERIOD, 3, 2);
-/// Of all dormant jobs, so many are looked at after a block: more than one gateway's part of it.
-pub const DORMANT_SWEPT: usize = 16 << 10;
-/// Copies on their way to one peer: 100 MB/s to another zone.
-pub const COPY_WINDOW: usize = 1 << 20;
-pub const BULLETIN_BYTES: usize = COPY_WINDOW / 8;
-/// A failed peer's jobs are taken up at 100,000 a second, in steps that hold no payment up for long.
-pub const TAKEN_UP_AT_ONCE: usize = 1000;
-pub const TAKE_UP_PERIOD: Duration = Duration::from_millis(10);
 
 // Verifying and ordering.
 
@@ -300,9 +263,9 @@ pub const SILENCE: Duration = part(STALL, 1, 2);
 pub const PROVERS_COME_WITHIN: Duration = part(STALL, 5, 4);
 /// The longest that a busy gateway takes to receive a block that holds an outage's backlog.
 pub const LONGEST_BLOCK: Duration = part(SILENCE, 3, 1);
-/// A peer or a replica with so many more blocks got the first of them about `LONGEST_BLOCK` ago.
+/// A replica with so many more blocks got the first of them about `LONGEST_BLOCK` ago.
 pub const FAR_AHEAD: u64 = 3 * BLOCKS_AHEAD;
-/// An outage this long may be a partition that left this gateway no replica, if a peer is silent too.
+/// An outage this long may be a partition that left this gateway no replica, if most dispatchers are silent too.
 pub const LONG_OUTAGE: Duration = part(RESTART, 2, 1);
 /// A tip counts as the newest for this long after a replica was no further.
 pub const FRESH_FOR: Duration = READING_LIFE;

@@ -23,7 +23,7 @@ const KEPT_FOR: Duration = Duration::from_secs(10);
 const MOST_KEPT: usize = 1 << 16;
 /// A stranger's forgeries must come this thickly to push out the owner's.
 const MOST_OF_ACCOUNT: usize = 16;
-const MOST_IN_BULLETIN: usize = 256;
+const MOST_UNTOLD: usize = 256;
 
 struct Entry {
     came: Instant,
@@ -36,11 +36,8 @@ pub(crate) struct LostRaces {
     /// Oldest first, as is each list.
     all: VecDeque<Entry>,
     by_account: HashMap<AccountKey, VecDeque<LostRace>>,
-    /// The last few that this gateway saw itself, and how many it has seen in all.
-    own: VecDeque<pb::AccountsLostRace>,
-    own_count: u64,
-    /// `own_count` at each peer's last bulletin.
-    told: HashMap<u32, u64>,
+    /// Those that this gateway has seen itself, and not yet told the replicas.
+    untold: VecDeque<pb::AccountsLostRace>,
     budget: Budget,
 }
 
@@ -59,14 +56,13 @@ impl LostRaces {
             self.budget.spend(now, client, REFUSAL_COST);
         }
         for race in new {
-            if self.own.len() == MOST_IN_BULLETIN {
-                self.own.pop_front();
+            if self.untold.len() == MOST_UNTOLD {
+                self.untold.pop_front();
             }
-            self.own.push_back(pb::AccountsLostRace {
+            self.untold.push_back(pb::AccountsLostRace {
                 account: account.to_vec().into(),
                 race: encode(&race).into(),
             });
-            self.own_count += 1;
         }
     }
 
@@ -114,14 +110,12 @@ impl LostRaces {
         Some(races.iter().map(|it| encode(it).into()).collect())
     }
 
-    pub fn tell(&mut self, peer: u32, bulletin: &mut pb::Bulletin) {
-        let told = self.told.insert(peer, self.own_count).unwrap_or(0);
-        let old = (self.own.len() as u64).saturating_sub(self.own_count - told);
-        bulletin.lost_races = self.own.range(old as usize..).cloned().collect();
+    pub fn take_untold(&mut self) -> Vec<pb::AccountsLostRace> {
+        std::mem::take(&mut self.untold).into()
     }
 
-    pub fn hear(&mut self, now: Instant, bulletin: &pb::Bulletin) {
-        for it in &bulletin.lost_races {
+    pub fn hear(&mut self, now: Instant, races: &[pb::AccountsLostRace]) {
+        for it in races {
             if let (Ok(account), Ok(race)) = (it.account[..].try_into(), decode("race", &it.race)) {
                 self.keep(now, account, race);
             }

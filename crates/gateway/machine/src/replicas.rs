@@ -11,7 +11,6 @@ use tally_timing::{Distance, HICCUP, ZONE_ROUND_TRIP};
 pub use self::mirrors::FIRST_MIRROR;
 use self::mirrors::Mirrors;
 use crate::limits::{LONGEST_SAMPLE, LOSS_MEMORY, PROBE_PERIOD, REPLICA_MARGIN, REPLICA_POLICY};
-use crate::peers::Sounding;
 
 /// A payment's call, its proof, its batch and its block.
 const PASSES: u32 = 4;
@@ -233,15 +232,6 @@ impl Replicas {
 
     pub fn highest(&self) -> Option<u64> {
         self.all.iter().filter_map(Replica::height).max()
-    }
-
-    /// `tip` is this gateway's own, which may be further than any answer.
-    pub fn sounding(&self, tip: u64) -> Option<Sounding> {
-        let serving = self.all.iter().filter(|it| it.height().is_some());
-        Some(Sounding {
-            height: self.highest()?.max(tip),
-            asked: serving.map(|it| it.asked).max()?,
-        })
     }
 
     /// What this gateway and its link add to a payment: its least delay to a replica, and

@@ -1,10 +1,10 @@
 //! What the machine and its owner say to each other.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
 use tally_pool_link::Command;
-use tally_protocol::{Credential, Intent, Keyring, NetworkId, SealingKey, SigningKey, VERSION};
+use tally_protocol::{Credential, Intent, Keyring, NetworkId, SigningKey, VERSION};
 
 use crate::{
     Lane, LaneFigures, Obstacle, Read, Receipts, Trouble, Unfit, Verification,
@@ -20,13 +20,9 @@ pub struct Config {
     pub keyring: Keyring,
     pub key: SigningKey,
     pub credential: Credential,
-    /// By which a charter lists it.
-    pub datagram_key: Option<SealingKey>,
-    /// Its folder names the gateways that the network had. Those of release 447d41e do not.
-    pub has_gateway_list: bool,
     /// How many verifications may run at once.
     pub cores: usize,
-    /// A random number, which tells peers that this is a new process.
+    /// A random number, by which reservations name this process as their keeper.
     pub run: u64,
     /// The replicas in its own zone.
     pub near_replicas: Vec<usize>,
@@ -117,14 +113,6 @@ impl Decoded {
     }
 }
 
-/// A replica's list of the gateways that have called it lately.
-pub struct RosterAnswer {
-    pub replica: usize,
-    /// When the call was made.
-    pub asked: Instant,
-    pub roster: pb::RosterEntries,
-}
-
 /// Names one opening of a stream, so that word from an abandoned one is ignored.
 pub type StreamId = u64;
 
@@ -159,8 +147,6 @@ pub enum Output<C> {
     },
     /// On the stream of offers that was opened last.
     Offer(pb::Offered),
-    /// For that peer's `handle_bulletin`. It may be lost.
-    Bulletin(u32, pb::Bulletin),
 }
 
 /// For status and metrics.
@@ -181,22 +167,8 @@ pub struct Figures {
     pub lanes: [LaneFigures; Lane::COUNT],
     /// How much longer than usual a payment would take at any gateway.
     pub shared_delay: Duration,
-    /// Other gateways' jobs, kept in case they fail.
-    pub dormant_jobs: usize,
-    /// Nobody is told "accepted", since no other gateway takes copies, or one that runs is out of reach.
-    pub lacks_standby: bool,
     /// Why nobody is told "accepted", and for how long nobody could be.
     pub obstacle: Option<(Obstacle, Duration)>,
-    /// The gateways whose journals may have jobs that this one cannot name.
-    pub unknown_journals: Vec<u32>,
-    /// Those that claims have long been waiting for.
-    pub claims_wait_for: Vec<u32>,
-    /// Its journal has jobs.
-    pub has_promises: bool,
-    /// Accepted jobs would be lost if it stopped now.
-    pub holds_last_copies: bool,
-    /// The other gateways that it knows of.
-    pub peers: usize,
     pub listeners: usize,
     pub reads: usize,
     /// Those that it watches.

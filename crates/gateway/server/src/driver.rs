@@ -8,8 +8,8 @@ use tally_api::{Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, ReadKind, Receipts, RosterAnswer,
-    Slice, StreamId, Verdicts,
+    Config, Figures, Gate, Gateway, Output, Probed, Read, ReadId, ReadKind, Receipts, Slice,
+    StreamId, Verdicts,
     limits::{TICK, WORK_PER_ROUND},
 };
 use tally_node::{NodeFolder, Tls, threads};
@@ -24,10 +24,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     door::Wallet,
-    journal::Journal,
     metrics::{Metrics, show_figures},
     mirrors::Mirrors,
-    peers::Peers,
     streams::{FeedAlarm, Streams},
     unseen::Unseen,
 };
@@ -43,18 +41,11 @@ const SORTED_PER_WORK: usize = 2;
 pub(crate) enum Input {
     Pool(Vec<Event>),
     Verdicts(Verdicts),
-    JournalWritten,
-    JournalFailed,
     Read(ReadId, ReplyBody),
     Probe(usize, Probed),
     Slice(StreamId, Box<Slice>, OwnedSemaphorePermit),
     FeedBytes(StreamId),
     Grant(StreamId, pb::Grant),
-    /// The gateways in node.toml.
-    Listed(Vec<pb::RosterEntry>),
-    Roster(RosterAnswer),
-    Pause(tokio::sync::oneshot::Sender<pb::OpenPromises>),
-    Bulletin(u32, pb::Bulletin, OwnedSemaphorePermit),
     StreamEnded(StreamId, Option<u32>),
 }
 
@@ -70,9 +61,7 @@ pub(crate) struct Driver {
     /// The table bounds it.
     pool: mpsc::UnboundedSender<Vec<Command>>,
     streams: Streams,
-    peers: Peers,
     mirrors: Mirrors,
-    journal: Journal,
     tls: Tls,
     probes: Vec<Link>,
     /// By kind, then by replica.
@@ -91,8 +80,6 @@ impl Driver {
             keyring: folder.keyring().clone(),
             key: folder.signing_key()?,
             credential: folder.credential()?,
-            datagram_key: Some(folder.datagram_secret()?.public()),
-            has_gateway_list: !folder.config.gateways.is_empty(),
             run: rand::random(),
             near_replicas: (folder.config.replicas.iter().enumerate())
                 .filter(|(_, address)| folder.config.zone_of(address) == folder.config.zone)
@@ -102,16 +89,11 @@ impl Driver {
         };
         let mut machine = Gateway::new(Instant::now(), config);
         machine.allow_work(WORK_PER_ROUND);
-        let journal = Journal::of(folder);
-        for (number, segment) in journal.read()? {
-            machine.recover(number, segment);
-        }
         let (figures, watched) = watch::channel(machine.figures(Instant::now()));
         let (inbox, inputs) = mpsc::unbounded_channel();
         let links = || folder.tls.replica_links(&folder.replica_places());
         let pool_inbox = inbox.clone();
         let streams = Streams::new(folder, inbox.clone())?;
-        let peers = Peers::new(folder, &inbox, &watched)?;
         let home = threads::home();
         let _links_at_home = home.enter();
         let link = PoolLink::spawn(folder, move |events| {
@@ -130,9 +112,7 @@ impl Driver {
             verifier: Arc::new(Verifier::new(folder.genesis().clone())),
             pool,
             streams,
-            peers,
             mirrors: Mirrors::new(folder),
-            journal,
             tls: folder.tls.clone(),
             probes: links()?,
             reads: [links()?, links()?, links()?],
@@ -150,10 +130,6 @@ impl Driver {
 
     pub fn feed_alarm(&self) -> FeedAlarm {
         self.streams.alarm.clone()
-    }
-
-    pub fn inbox(&self) -> Inbox {
-        self.inbox.clone()
     }
 
     pub async fn run(mut self, mut calls: Unseen, shutdown: CancellationToken) {
@@ -236,15 +212,12 @@ impl Driver {
         match input {
             Input::Pool(events) => machine.handle_pool(now, events),
             Input::Verdicts(verdicts) => machine.handle_verdicts(now, verdicts),
-            Input::JournalWritten => machine.handle_journal_written(now),
-            Input::JournalFailed => machine.handle_journal_failed(now),
             Input::Read(id, reply) => machine.handle_read(now, id, reply),
             Input::Probe(replica, probed) => machine.handle_probe(now, replica, probed),
             Input::Slice(stream, slice, _room) => {
                 let Some(block) = slice.block() else {
                     return machine.handle_slice(now, stream, *slice);
                 };
-                self.peers.block_came(now, block.header().clock_ms);
                 (block.revoked().iter()).for_each(|key| self.tls.refuse_key(*key));
                 machine.handle_slice(now, stream, *slice);
                 self.flush();
@@ -257,22 +230,7 @@ impl Driver {
                 self.streams.copies.send_to(grant.copy_to);
                 machine.handle_grant(now, stream, &grant);
             }
-            Input::Pause(reply) => _ = reply.send(machine.pause_promises(now)),
-            Input::Listed(entries) => self.meet(now, &entries),
-            Input::Roster(answer) => {
-                self.meet(now, &answer.roster.entries);
-                self.machine.handle_roster(now, &answer);
-            }
-            Input::Bulletin(from, bulletin, _room) => machine.handle_bulletin(now, from, bulletin),
             Input::StreamEnded(stream, leader) => machine.handle_stream_ended(now, stream, leader),
-        }
-    }
-
-    fn meet(&mut self, now: Instant, entries: &[pb::RosterEntry]) {
-        for entry in entries {
-            if let Some(shares_zone) = self.peers.meet(entry) {
-                self.machine.meet(now, entry.gateway, shares_zone);
-            }
         }
     }
 
@@ -280,10 +238,6 @@ impl Driver {
         let now = Instant::now();
         while let Some(output) = self.machine.poll_output(now) {
             self.carry_out(now, output);
-        }
-        if let Some(write) = self.machine.poll_journal(now) {
-            let (written, inbox) = (self.journal.clone().write(write), self.inbox.clone());
-            threads::others().spawn(written.map(move |input| _ = inbox.send(input)));
         }
         Responder::reply_all(self.replies.drain(..));
     }
@@ -348,7 +302,6 @@ impl Driver {
             } => self.streams.watch(stream, replica, opening),
             Output::Interest(interest) => self.streams.tell(interest),
             Output::OpenOffers { stream, replica } => self.streams.open_offers(stream, replica),
-            Output::Bulletin(peer, bulletin) => self.peers.send(peer, bulletin),
             Output::Offer(offered) => self.streams.offer(offered),
         }
     }

@@ -4,11 +4,8 @@
 mod copies;
 mod door;
 mod driver;
-mod journal;
 mod metrics;
 mod mirrors;
-mod peers;
-mod promises;
 mod streams;
 mod traces;
 mod unseen;
@@ -18,10 +15,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use tally_api::pb::tally_server::SERVICE_NAME;
 use tally_gateway_machine::{
-    Figures, Obstacle, Unfit,
+    Figures, Unfit,
     limits::{LONGEST_OBSTACLE, TICK},
 };
-use tally_node::{NodeFolder, NodeStatus, Peer, serve_gateway, status, threads};
+use tally_node::{NodeFolder, NodeStatus, serve_gateway, status, threads};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::{
     sync::watch,
@@ -39,7 +36,7 @@ use tonic_health::{
 use crate::{door::Door, driver::Driver, metrics::Metrics};
 
 const SERVING: &str = "serving";
-/// A stopping gateway gives its jobs this many stalls' time. Their wallets or standbys see to the rest.
+/// A stopping gateway gives its jobs this many stalls' time. Their wallets and other gateways see to the rest.
 const DRAIN_ANSWERS: u32 = 5;
 /// The most that a stranger may send to the health and reflection services.
 const SIDE_MESSAGE_BYTES: usize = 4096;
@@ -52,8 +49,6 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let (keyring, directory) = (folder.keyring().clone(), folder.config.directory());
     let (door, calls) = Door::new(keyring, directory, driver.gate(), figures.clone(), metrics);
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
-    let standby = peers::service(driver.inbox());
-    let promises = promises::service(driver.inbox());
     let feed_alarm = driver.feed_alarm();
     let mut tasks = JoinSet::new();
     tasks.spawn_on(driver.run(calls, shutdown.clone()), &threads::home());
@@ -72,8 +67,6 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     };
     let health = HealthServer::new(HealthService::from_health_reporter(health));
     let routes = Routes::new(health.max_decoding_message_size(SIDE_MESSAGE_BYTES))
-        .add_service(standby)
-        .add_service(promises)
         .add_service((reflection().build_v1()?).max_decoding_message_size(SIDE_MESSAGE_BYTES))
         .add_service((reflection().build_v1alpha()?).max_decoding_message_size(SIDE_MESSAGE_BYTES));
     serve_gateway(&folder, door, routes, listener, drained).await
@@ -114,17 +107,10 @@ async fn drain(
     drained: CancellationToken,
 ) {
     shutdown.cancelled().await;
-    // Nobody takes a revoked gateway's jobs or copies.
-    let is_shut_out = || is_retired(&folder);
-    let has_copied = |it: &Figures| it.unfit == Some(Unfit::Draining) && !it.holds_last_copies;
-    let may_stop = |it: &Figures| has_copied(it) || is_shut_out();
-    let is_done = |it: &Figures| has_copied(it) && it.jobs + it.reads == 0 || is_shut_out();
-    let period = DRAIN_ANSWERS * SLOWEST_ANSWER;
-    if timeout(period, figures.wait_for(is_done)).await.is_err() {
-        while timeout(period, figures.wait_for(may_stop)).await.is_err() {
-            tracing::warn!("not stopping yet: no other gateway holds some accepted payments");
-        }
-    }
+    let is_done = |it: &Figures| {
+        (it.unfit == Some(Unfit::Draining) && it.jobs + it.reads == 0) || is_retired(&folder)
+    };
+    _ = timeout(DRAIN_ANSWERS * SLOWEST_ANSWER, figures.wait_for(is_done)).await;
     // The last replies must leave before the server stops.
     sleep(TICK).await;
     drained.cancel();
@@ -145,19 +131,7 @@ fn node_status(figures: &Figures, is_retired: bool, feed_alarm: Option<String>) 
     let is_revoked = is_retired || figures.unfit == Some(Unfit::Revoked);
     let state = state(figures);
     let lasting = (figures.obstacle).filter(|(_, lasted)| *lasted >= LONGEST_OBSTACLE);
-    let way_out = |gateways: &[u32]| {
-        let names = Vec::from_iter(gateways.iter().map(|it| Peer::gateway(*it).to_string()));
-        format!("Start, reconnect or revoke {}", names.join(", "))
-    };
-    let obstacle = lasting.map(|(why, _)| match why {
-        Obstacle::UnknownJournal => format!("{why}. {}", way_out(&figures.unknown_journals)),
-        _ => why.to_string(),
-    });
-    let obstacle = obstacle.map(|why| format!("it can call no payment accepted: {why}"));
-    let claims = (!figures.claims_wait_for.is_empty()).then(|| {
-        let why = "claims wait, since another gateway may have accepted payments for their nonces";
-        format!("{why}. {}", way_out(&figures.claims_wait_for))
-    });
+    let obstacle = lasting.map(|(why, _)| format!("it can call no payment accepted: {why}"));
     NodeStatus {
         ready: state == SERVING && figures.usable_replicas > 0,
         state: state.to_owned(),
@@ -165,7 +139,6 @@ fn node_status(figures: &Figures, is_retired: bool, feed_alarm: Option<String>) 
         alarm: is_revoked
             .then(|| "its key is revoked".to_owned())
             .or(feed_alarm.filter(|_| state != SERVING))
-            .or(claims)
             .or(obstacle),
         details: serde_json::json!({
             "refusing_because": figures.unfit.map(|why| why.to_string()),
@@ -173,11 +146,7 @@ fn node_status(figures: &Figures, is_retired: bool, feed_alarm: Option<String>) 
             "trouble_seconds": figures.trouble.map(|(_, lasted)| lasted.as_secs()),
             "stuck_seconds": figures.stuck_for.as_secs(),
             "jobs": figures.jobs,
-            "peers": figures.peers,
-            "dormant_jobs": figures.dormant_jobs,
             "not_accepting_because": figures.obstacle.map(|(why, _)| why.to_string()),
-            "lacks_standby": figures.lacks_standby,
-            "holds_last_copies": figures.holds_last_copies,
             "shedding": figures.is_shedding,
             "listeners": figures.listeners,
             "reads": figures.reads,

@@ -117,24 +117,9 @@ pub(crate) fn show_figures(it: &Figures) {
         it.is_shedding,
     );
     show(
-        "gateway_dormant_jobs",
-        "Other gateways' jobs, kept in case they fail",
-        it.dormant_jobs,
-    );
-    show(
-        "gateway_lacks_standby",
-        "1 while no other gateway takes copies of accepted jobs, or one that runs is out of reach",
-        it.lacks_standby,
-    );
-    show(
         "gateway_not_accepting_seconds",
         "How long it has been unable to call any payment accepted",
         it.obstacle.map_or(0, |(_, lasted)| lasted.as_secs()),
-    );
-    show(
-        "gateway_holds_last_copies",
-        "1 while accepted jobs would be lost with this gateway",
-        it.holds_last_copies,
     );
     show(
         "stuck_seconds",

@@ -246,6 +246,12 @@ impl Dispatchers {
         to.map(|index| self.all.entry(index).and_modify(|it| it.jobs += 1));
     }
 
+    /// Of those that it has ever reached.
+    pub fn most_answer(&self) -> bool {
+        let answering = self.connected().filter(|(_, it)| !it.is_silent);
+        2 * answering.count() > self.all.len()
+    }
+
     pub fn jobs_at(&self, index: u32) -> usize {
         self.all.get(&index).map_or(0, |it| it.jobs)
     }

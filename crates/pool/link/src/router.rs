@@ -242,6 +242,7 @@ impl Router {
             backlog: PROOF.mul_f64(queued.min(u32::MAX.into()) as f64 / slots.max(1) as f64),
             slots,
             height: heights.max(),
+            reaches_most: self.dispatchers.most_answer(),
             // A pool that works off an outage is as busy as it can be, whatever the door lets in.
             delay: self.dispatchers.longest_delay()
                 * u32::from(!self.dispatchers.strain.is_from_an_outage()),

@@ -136,6 +136,8 @@ pub struct Outlook {
     pub slots: u64,
     /// The newest block that any dispatcher knows, or `None` if none can be reached.
     pub height: Option<u64>,
+    /// Over half of the dispatchers answer.
+    pub reaches_most: bool,
     /// A round trip to the provers by the slowest dispatcher in use, behind the jobs on its links.
     /// It is zero while the pool works off an outage.
     pub delay: Duration,

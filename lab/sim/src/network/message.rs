@@ -30,7 +30,6 @@ pub enum Kind {
     Answer,
     /// A question about a peer's health or its lease, or the answer.
     Probe,
-    Roster,
     /// Asks for headers or slices, or says what those should carry.
     Follow,
     Feed,
@@ -38,7 +37,6 @@ pub enum Kind {
     Block,
     Offer,
     Grant,
-    Bulletin,
 
     /// Entries of the log, and the word that they are stored.
     Append,
@@ -96,7 +94,7 @@ impl Kind {
         use Kind::*;
         match self {
             Local => (0.0, 0.0, Growth::None),
-            HangUp | Probe | Roster | Follow | Grant | Stored | Heartbeat | Attestation => {
+            HangUp | Probe | Follow | Grant | Stored | Heartbeat | Attestation => {
                 (PACKET_US, 0.0, Growth::None)
             }
             Datagram => (27.0, 0.0, Growth::InNumber),
@@ -109,7 +107,7 @@ impl Kind {
             // What is left of a served read's 18 µs, after its call and its turn.
             Answer => (9.0, 0.0, Growth::InNumber),
             Reply => (0.0, 0.0, Growth::InNumber),
-            Proofs | Bulletin => (PACKET_US, 0.0, Growth::InSize(100)),
+            Proofs => (PACKET_US, 0.0, Growth::InSize(100)),
             Feed => (PACKET_US, 7.0, Growth::InSize(530)),
             Block => (PACKET_US, LEDGER_US_A_KB, Growth::InSize(530)),
             Offer | Append => (PACKET_US, CHECK_US_A_KB, Growth::InSize(100)),

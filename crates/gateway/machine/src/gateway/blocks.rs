@@ -59,12 +59,10 @@ impl<C: Caller> Gateway<C> {
             Cause::Unavailable,
             "the ledger has been restored from a backup",
         );
-        // What it has taken up before its first block was not judged by the old history.
-        self.jobs.send_away(out, &refusal, self.chain.is_some());
+        self.jobs.send_away(out, &refusal, true);
         self.listeners.refuse_all(out, &refusal);
         out.relayed = Default::default();
         self.chain = None;
-        self.jobs.peers.start_afresh(now);
         self.feed.forget(out);
         self.offers = Offers::new(now);
         self.replicas.forget_heights();
@@ -101,7 +99,6 @@ impl<C: Caller> Gateway<C> {
             chain.accounts.start(row);
             self.jobs.row_came(&row.account);
         }
-        self.jobs.peers.rows_came(&slice.first_rows);
         self.jobs.advance(chain, out);
         self.listeners.tags_started(chain, out, tags);
         self.sort_waiting_calls();
@@ -117,12 +114,6 @@ impl<C: Caller> Gateway<C> {
             self.forget_chain();
             return false;
         }
-        if let Some(requirements) = block.requirements.as_ref()
-            && !block.gateways.is_empty()
-        {
-            block.gateways.retain(|it| *it != self.index);
-            (self.jobs.peers).hear_register(now, requirements.revision, &block.gateways);
-        }
         let (header, signed) = (block.header.clone(), block.signed.clone());
         let chain = match &mut self.chain {
             // A stream's first block lists every revoked key, even if its block is known.
@@ -132,7 +123,7 @@ impl<C: Caller> Gateway<C> {
                 return true;
             }
             Some(chain) if header.parent == chain.tip().hash() => {
-                let jobs = self.jobs.figures(now).jobs;
+                let jobs = self.jobs.figures().jobs;
                 self.out.backlog.reads_wait(self.out.reads.len());
                 (self.out.backlog).block_came(now, chain.tip(), &header, jobs);
                 chain.push(now, header, signed, block.notes.take());
@@ -154,13 +145,10 @@ impl<C: Caller> Gateway<C> {
         chain.require(block.requirements.take());
         let charter = self.keyring.keys();
         self.replicas.grow(now, charter.index_limit());
-        self.jobs.peers.may_be_more = !self.has_gateway_list
-            || (charter.added_gateways.iter()).any(|it| it.datagram_key != self.datagram_key);
         chain.compare(now, &self.replicas);
         chain.measure_lag(&self.replicas);
         chain.accounts.apply(&block.changes);
         (block.overflowed_tags.iter()).for_each(|tag| chain.overflow_mailbox(*tag));
-        self.jobs.peers.block_came(height, &block.changes);
         let foreign = self.jobs.settle(chain, out, &block);
         self.jobs.advance(chain, out);
         self.listeners.match_tip(chain, out, &block.overflowed_tags);

@@ -1,6 +1,6 @@
 //! A call whose turn has come: whether it is sent away, and which part of the gateway takes it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_protocol::VERSION;
@@ -14,11 +14,6 @@ use crate::{
 };
 
 impl<C: Caller> Gateway<C> {
-    /// The operator's call before a new rulebook.
-    pub fn pause_promises(&mut self, now: Instant) -> pb::OpenPromises {
-        self.jobs.pause_promises(now)
-    }
-
     pub(super) fn serve(&mut self, arrival: Arrival<C>) {
         self.out.backlog.reads_wait(self.out.reads.len());
         if let Some(refusal) = self.refusal_for(&arrival.call) {

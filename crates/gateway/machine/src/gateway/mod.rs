@@ -9,12 +9,11 @@ use std::time::{Duration, Instant};
 use tally_api::{Answer, Cause, Refusal, ReplyBody, Response, pb};
 use tally_pool_link::Event;
 use tally_proof::Batcher;
-use tally_protocol::{AccountId, Intent, Keyring, PublicKey, SealingKey};
+use tally_protocol::{AccountId, Intent, Keyring, PublicKey};
 
 use self::intake::Intake;
 use crate::{
-    Caller, Client, Config, Figures, JournalWrite, Output, ReadId, ReadKind, RosterAnswer,
-    StreamId, Unfit, Verdicts,
+    Caller, Client, Config, Figures, Output, ReadId, ReadKind, StreamId, Unfit, Verdicts,
     accounts::key_of,
     chain::Chain,
     feed::Feed,
@@ -33,13 +32,10 @@ use crate::{
 const ITSELF: Client = Client::Connection(u64::MAX);
 
 pub struct Gateway<C> {
-    index: u32,
     keyring: Keyring,
     /// The answer to `GetGenesis`, encoded once.
     genesis_reply: ReplyBody,
     key: PublicKey,
-    datagram_key: Option<SealingKey>,
-    has_gateway_list: bool,
     batcher: Batcher,
     /// Absent until the first block. Without it no job moves.
     chain: Option<Chain>,
@@ -54,7 +50,6 @@ pub struct Gateway<C> {
     fitness: Fitness,
     out: Outbox<C>,
     next_tick: Instant,
-    next_take_up: Option<Instant>,
 }
 
 impl<C: Caller> Gateway<C> {
@@ -65,18 +60,13 @@ impl<C: Caller> Gateway<C> {
             keyring,
             key,
             credential,
-            datagram_key,
-            has_gateway_list,
             near_replicas,
             ..
         } = config;
         let answer = Answer::Genesis(keyring.clone());
         Self {
-            index,
             genesis_reply: Response::new(0, answer).into(),
             key: credential.key,
-            datagram_key,
-            has_gateway_list,
             batcher: Batcher::new(&keyring, key, credential),
             chain: None,
             restored_ms: 0,
@@ -86,7 +76,6 @@ impl<C: Caller> Gateway<C> {
             offers: Offers::new(now),
             intake: Intake::new(),
             jobs,
-            next_take_up: None,
             listeners: Listeners::default(),
             fitness: Fitness::default(),
             out: Outbox::new(now),
@@ -186,44 +175,9 @@ impl<C: Caller> Gateway<C> {
         }
     }
 
-    /// Tells of another gateway of the network, by its index.
-    pub fn meet(&mut self, now: Instant, peer: u32, shares_zone: bool) {
-        self.jobs.peers.meet(now, peer, shares_zone);
-    }
-
-    pub fn handle_roster(&mut self, now: Instant, answer: &RosterAnswer) {
-        (self.jobs.peers).hear_roster(now, answer, &self.keyring);
-    }
-
-    pub fn handle_bulletin(&mut self, now: Instant, from: u32, bulletin: pb::Bulletin) {
-        self.out.now = now;
-        self.out.lost_races.hear(now, &bulletin);
-        (self.jobs).hear_peer(self.chain.as_ref(), &mut self.out, from, bulletin);
-    }
-
-    /// Before any other input, give it each segment of the journal, in the order of their numbers.
-    pub fn recover(&mut self, number: u64, segment: pb::JournalSegment) {
-        self.jobs.recover(number, segment);
-    }
-
-    /// Call it once [`Self::poll_output`] is empty, and answer with [`Self::handle_journal_written`]
-    /// or [`Self::handle_journal_failed`].
-    pub fn poll_journal(&mut self, now: Instant) -> Option<JournalWrite> {
-        self.jobs.poll_journal(self.chain.as_ref()?, now)
-    }
-
-    pub fn handle_journal_written(&mut self, now: Instant) {
-        self.out.now = now;
-        (self.jobs).journal_written(self.chain.as_ref(), &mut self.out);
-    }
-
     /// Part of a slice has arrived.
     pub fn handle_feed_bytes(&mut self, now: Instant, stream: StreamId) {
         self.feed.bytes_came(now, stream);
-    }
-
-    pub fn handle_journal_failed(&mut self, now: Instant) {
-        self.jobs.journal_failed(now);
     }
 
     /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
@@ -234,12 +188,11 @@ impl<C: Caller> Gateway<C> {
         self.steer();
     }
 
-    /// Sends new calls elsewhere. Jobs go on, and [`Figures::holds_last_copies`] says when to stay.
+    /// Sends new calls elsewhere. Jobs go on, and other gateways adopt the accepted ones.
     pub fn drain(&mut self, now: Instant) {
         self.out.now = now;
-        self.fitness.drain(now);
+        self.fitness.drain();
         self.judge();
-        self.jobs.peers.stand(now, self.fitness.standing(now));
     }
 
     /// When to call [`Self::handle_timeout`], if no other input comes first.
@@ -249,7 +202,6 @@ impl<C: Caller> Gateway<C> {
             self.jobs.next_verification(),
             self.offers.next_opening(),
             (self.offers.more_spare_at(self.out.now)).filter(|_| self.jobs.holds_large()),
-            self.next_take_up,
             self.out.watches.next_interest(),
         ];
         others
@@ -268,13 +220,8 @@ impl<C: Caller> Gateway<C> {
         if self.offers.next_opening().is_some_and(|at| at <= now) {
             self.offers.steer(&self.replicas, &mut self.out);
         }
-        let is_tick = now >= self.next_tick;
-        if is_tick {
+        if now >= self.next_tick {
             self.tick(now);
-        }
-        if is_tick || self.next_take_up.is_some_and(|at| at <= now) {
-            self.next_take_up = self.jobs.stand_in(self.chain.as_ref(), &mut self.out);
-            self.advance();
         }
     }
 
@@ -286,17 +233,11 @@ impl<C: Caller> Gateway<C> {
         let is_busy = self.jobs.has_any()
             || self.out.reads.len() > 0
             || self.fitness.unfit().is_some()
-            || !self.jobs.peers.are_all_heard()
+            || !self.fitness.reaches_most_dispatchers()
             || (self.chain.as_ref()).is_none_or(|it| now > next_block(it) + TICK / 2);
         self.replicas.set_busy(now, is_busy);
         if let Some(chain) = &mut self.chain {
             chain.compare(now, &self.replicas);
-        }
-        let ledger = (self.replicas).sounding(self.chain.as_ref().map_or(0, Chain::height));
-        if self.jobs.peers.take_attendance(now, ledger)
-            && let Some(chain) = &self.chain
-        {
-            self.jobs.end_unpromised(chain, &mut self.out);
         }
         self.judge();
         if self.fitness.unfit() == Some(Unfit::Slow) {
@@ -310,19 +251,12 @@ impl<C: Caller> Gateway<C> {
             self.out.backlog.prolong(now);
         }
         self.out.tick();
-        (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
-        self.jobs.peers.stand(now, self.fitness.standing(now));
-        (self.jobs.peers).tick(now, &self.keyring.network(), |account, time| {
-            self.out.watches.accounts.keep(now, *account, time);
-            self.chain.as_ref()?.accounts.get(account)
-        });
+        self.fitness.compare_pools(now);
         self.out.reads.take_back(now);
         self.end_waiting_reads(now);
         if let Some(chain) = &self.chain {
             let blocks = self.blocks(now, chain);
-            let reach = self
-                .fitness
-                .pool_reach(now, self.jobs.peers.are_all_heard());
+            let reach = self.fitness.pool_reach(now);
             self.jobs.set_pool_reach(chain, &mut self.out, reach);
             self.jobs.tick(chain, &mut self.out, blocks);
             self.jobs.advance(chain, &mut self.out);
@@ -337,7 +271,7 @@ impl<C: Caller> Gateway<C> {
             || now > chain.tip_came + LONG_OUTAGE;
         if now <= chain.quiet_after(&self.keyring) {
             Blocks::Coming
-        } else if looks_cut_off && !self.jobs.peers.are_all_heard() {
+        } else if looks_cut_off && !self.fitness.reaches_most_dispatchers() {
             Blocks::MaybeCutOff
         } else {
             Blocks::Stopped
@@ -347,7 +281,8 @@ impl<C: Caller> Gateway<C> {
     fn end_waiting_reads(&mut self, now: Instant) {
         let unfit = (self.fitness.sends_away(now, u8::MAX))
             .filter(|it| it.affects_reads() && *it != Unfit::Draining);
-        let may_be_cut_off = self.replicas.usable().is_empty() && !self.jobs.peers.are_all_heard();
+        let may_be_cut_off =
+            self.replicas.usable().is_empty() && !self.fitness.reaches_most_dispatchers();
         let too_old = |cause| Refusal::new(cause, "no replica has answered in time");
         let (age, refusal) = match unfit {
             Some(unfit) => (Duration::ZERO, unfit.refusal()),
@@ -391,11 +326,6 @@ impl<C: Caller> Gateway<C> {
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
         }
-        self.jobs.send_copies(self.chain.as_ref(), now);
-        if let Some((peer, mut bulletin)) = self.jobs.peers.poll(now) {
-            self.out.lost_races.tell(peer, &mut bulletin);
-            return Some(Output::Bulletin(peer, bulletin));
-        }
         if !self.out.commands.is_empty() {
             return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
         }
@@ -413,10 +343,10 @@ impl<C: Caller> Gateway<C> {
         .or_else(|| self.out.outputs.pop_front())
     }
 
-    /// Whether the intent is under way here, or is kept for another gateway.
+    /// Whether the intent is under way here.
     pub fn keeps(&self, intent: &Intent) -> bool {
         let intent = Placed::from(intent.clone());
-        self.jobs.holding(&intent).is_some() || self.jobs.peers.keep(&intent)
+        self.jobs.holding(&intent).is_some()
     }
 
     /// The account's nonce at the tip, while it is watched.
@@ -458,7 +388,7 @@ impl<C: Caller> Gateway<C> {
             shared_delay: self.shared_delay(now),
             is_shedding: self.intake.sheds_jobs(),
             lanes: self.intake.figures(),
-            ..self.jobs.figures(now)
+            ..self.jobs.figures()
         }
     }
 
@@ -485,7 +415,6 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn signs(&self) -> Signs {
-        let peers = &self.jobs.peers;
         Signs {
             tip: self
                 .chain
@@ -498,11 +427,7 @@ impl<C: Caller> Gateway<C> {
                 Some(chain) => chain.quiet_after(&self.keyring) - chain.tip_came,
                 None => self.keyring.reclaim_block() + SILENCE,
             },
-            lost_its_peers: (self.chain.as_ref())
-                .is_some_and(|it| peers.most_were_lost_at(it.tip_came)),
-            hears_all_peers: peers.are_all_heard(),
-            is_out_of_touch: peers.touch.is_lost(),
-            peers_height: peers.highest(),
+            tip_came: self.chain.as_ref().map(|it| it.tip_came),
             delay: self.own_delay(),
             stuck_since: self.offers.stuck_since(),
             log_answers: self.offers.is_answered(self.out.now),

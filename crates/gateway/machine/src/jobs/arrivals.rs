@@ -10,7 +10,7 @@ use tally_protocol::ChainTime;
 
 use super::{
     Ending, JobId, Jobs, Unverified,
-    job::{Job, Order, Promise, Source, Stage, Waiter, Witness},
+    job::{Job, Order, Source, Stage, Waiter, Witness},
     look_up, no_pool, refuse,
 };
 use crate::{
@@ -87,7 +87,8 @@ impl<C: Caller> Jobs<C> {
 
         let copy = self.table.at(&slot).find(|(_, held)| held.covers(&job));
         if let Some((id, _)) = copy {
-            self.extend_patience(id, job.patience_ends);
+            let held = &mut self.table[id];
+            held.patience_ends = held.patience_ends.max(job.patience_ends);
             self.join(out, id, waiter);
             self.advance(chain, out);
             return self.accept(chain, out, id);
@@ -120,10 +121,7 @@ impl<C: Caller> Jobs<C> {
 
     pub(super) fn insert(&mut self, out: &mut Outbox<C>, job: Job<C>) -> JobId {
         out.watches.accounts.retain(out.now, job.slot().0);
-        let is_uncopied = job.promise == Promise::Uncopied;
         let id = self.table.insert(job);
-        self.journal.enter(id, &self.table[id]);
-        self.owed_copies.extend(is_uncopied.then_some(id));
         self.reviews.push_back((out.now + REVIEW_PERIOD, id));
         self.marked.push_back(id);
         id
@@ -200,7 +198,6 @@ impl<C: Caller> Jobs<C> {
     }
 
     pub(super) fn join(&mut self, out: &mut Outbox<C>, id: JobId, waiter: Waiter<C>) {
-        self.table[id].was_joined = true;
         let waiters = &mut self.table[id].waiters;
         waiters.retain(|it| !it.asker.caller.is_gone());
         let short = (waiter.until).filter(|at| *at < out.now + QUEUED_REVIEW_PERIOD);

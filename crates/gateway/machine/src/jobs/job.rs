@@ -15,7 +15,6 @@ use crate::{
     chain::Chain,
     limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES, TICK},
     outbox::Asker,
-    peers::{CopyId, Grip},
     placed::{Placed, Slot},
 };
 
@@ -86,9 +85,7 @@ impl Stage {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Promise {
     None,
-    /// It waits for a peer to take a copy.
-    Uncopied,
-    Copied(CopyId),
+    Asked,
 }
 
 /// Whether a replica has said that a job's notes are unspent.
@@ -213,10 +210,6 @@ pub(crate) struct Job<C> {
     pub stage: Stage,
     pub account: Account,
     pub promise: Promise,
-    /// The segment of the journal that has it, or is about to.
-    pub segment: Option<u64>,
-    /// It holds its nonce, and peers were told so under this number.
-    pub hold: Option<(u64, Grip)>,
     /// What its children stand on.
     pub footing: Footing,
     /// A kernel or a proof has shown that the owner signed it.
@@ -225,8 +218,6 @@ pub(crate) struct Job<C> {
     pub has_pass: bool,
     /// Its callers were sent to try another gateway, and are kept if they come back.
     pub was_doubted: bool,
-    /// A call, or another peer's copy, has joined it since it came.
-    pub was_joined: bool,
     /// It has had a proof that came to nothing.
     pub was_proved: bool,
     /// A control has stopped it, so its children wait until it has committed.
@@ -244,8 +235,6 @@ pub(crate) struct Job<C> {
     /// On the chain clock, the first end of a promised job that is built on it.
     pub needed_by: Option<u64>,
     pub patience_ends: Instant,
-    /// Any copy or hold that a peer was given lasts at least for the patience that ends then.
-    pub word_ends: Instant,
     pub bytes: usize,
     pub charged: Option<Allowance>,
 }
@@ -272,7 +261,6 @@ impl<C> Job<C> {
             is_owners: false,
             has_pass: false,
             was_doubted: false,
-            was_joined: false,
             was_proved: false,
             was_stopped: false,
             has_lapsed: false,
@@ -284,10 +272,7 @@ impl<C> Job<C> {
             lifted_to: None,
             needed_by: None,
             promise: Promise::None,
-            segment: None,
-            hold: None,
             patience_ends,
-            word_ends: patience_ends,
         }
     }
 
@@ -459,13 +444,9 @@ impl<C> Job<C> {
         self.promise != Promise::None
     }
 
-    pub fn grip(&self) -> Option<Grip> {
-        self.hold.map(|(_, grip)| grip)
-    }
-
-    /// A claim that no payment is built on, which gives way to one that holds its nonce.
+    /// A claim that no payment is built on, which gives way to a payment for its nonce.
     pub fn may_yield(&self) -> bool {
-        self.is_unlifted_claim() && self.grip() < Some(Grip::Firm) && !self.is_sent()
+        self.is_unlifted_claim() && !self.is_promised() && !self.is_sent()
     }
 
     /// Until its deadline or the end of its patience, whichever is first.
@@ -477,11 +458,6 @@ impl<C> Job<C> {
     /// A job whose time is over needs nothing.
     pub fn needed_by(&self, chain: &Chain) -> Option<u64> {
         self.needed_by.filter(|it| *it > chain.tip().clock_ms)
-    }
-
-    /// By more than a promise leaves to spare.
-    pub fn outlasts_its_word(&self) -> bool {
-        self.patience_ends > self.word_ends + ACCEPT_AFTER
     }
 
     pub fn has_sender(&self) -> bool {

@@ -9,16 +9,12 @@ mod admission;
 mod arrivals;
 mod events;
 mod job;
-mod journal;
 mod junk;
 mod log_queue;
 mod margin;
-mod obstacles;
 mod promises;
 mod reviews;
-mod rivals;
 mod rules;
-mod standby;
 mod suspects;
 mod table;
 mod to_send;
@@ -44,12 +40,10 @@ pub(crate) use self::{
     verifying::{Unverified, unverified},
 };
 
-pub use self::journal::JournalWrite;
-pub use self::obstacles::Obstacle;
+pub use self::promises::Obstacle;
 pub use self::verifying::{Verdicts, Verification};
 use self::{
     job::{Account, Lineage, Order, Promise},
-    journal::Journal,
     junk::Junk,
     log_queue::LogQueue,
     margin::Margin,
@@ -63,9 +57,8 @@ use crate::{
     accounts::AccountKey,
     chain::Chain,
     fitness::PoolReach,
-    limits::{PEER_SILENCE, REVIEW_PERIOD},
+    limits::REVIEW_PERIOD,
     outbox::{Asker, Outbox},
-    peers::Peers,
     placed::{Placed, Slot},
 };
 
@@ -82,21 +75,8 @@ pub(crate) struct Jobs<C> {
     next_tick: Vec<JobId>,
     verifying: Verifying,
     to_send: ToSend,
-    pub peers: Peers,
-    journal: Journal,
-    /// Promised jobs that no peer has a copy of: those whose callers wait for that, and those whose
-    /// callers may have left.
-    to_copy: VecDeque<JobId>,
-    owed_copies: VecDeque<JobId>,
-    /// Jobs whose callers wait for peers to heed their holds, by number.
-    unheeded: VecDeque<(u64, JobId)>,
-    last_tick: Instant,
-    /// Until then peers may have holds that this gateway has not heard of.
-    catching_up_until: Instant,
     /// When it could last have said "accepted", or else when it started.
     could_promise_at: Instant,
-    /// The rulebook may change until then, so no earlier check of a witness is grounds for a promise.
-    paused_until: Option<Instant>,
     blocks: Blocks,
     pub admission: Admission,
     pub log_queue: LogQueue,
@@ -129,20 +109,10 @@ enum Ending {
 
 impl<C: Caller> Jobs<C> {
     pub fn new(now: Instant, config: &Config) -> Self {
-        let mut peers = Peers::new(config.run);
-        peers.start_afresh(now);
         Self {
             keyring: config.keyring.clone(),
             key: config.credential.key,
-            peers,
-            journal: Journal::default(),
-            to_copy: VecDeque::new(),
-            owed_copies: VecDeque::new(),
-            unheeded: VecDeque::new(),
-            last_tick: now,
-            catching_up_until: now + PEER_SILENCE,
             could_promise_at: now,
-            paused_until: None,
             blocks: Blocks::Coming,
             table: Table::default(),
             marked: VecDeque::new(),
@@ -166,20 +136,10 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub fn figures(&self, now: Instant) -> Figures {
+    pub fn figures(&self) -> Figures {
         Figures {
             jobs: self.table.len(),
             job_bytes: self.table.bytes(),
-            dormant_jobs: self.peers.dormant_jobs(),
-            lacks_standby: self.peers.any_is_cut_off(now)
-                || (!self.peers.is_alone() && !self.peers.any_takes_copies()),
-            holds_last_copies: !self.owed_copies.is_empty()
-                || self.peers.hold_last_copies()
-                || self.journal.holds_recovered(),
-            unknown_journals: self.peers.unknown_journals(now),
-            claims_wait_for: self.peers.long_awaited(now),
-            has_promises: self.journal.has_jobs(),
-            peers: self.peers.count(),
             ..self.totals
         }
     }
@@ -243,10 +203,8 @@ impl<C: Caller> Jobs<C> {
             for waiter in std::mem::take(&mut job.waiters) {
                 out.refuse_now(waiter.asker.caller, refusal.clone());
             }
-            if (all || !goes_on)
-                && let Some(job) = self.remove(out, id)
-            {
-                self.release_hold(out.now, &job);
+            if all || !goes_on {
+                self.remove(out, id);
             }
         }
         if all {
@@ -282,7 +240,6 @@ impl<C: Caller> Jobs<C> {
         let job = self.table.remove(id)?;
         out.watches.accounts.release(out.now, job.slot().0);
         self.rowless.remove(&(job.slot().0, id));
-        self.journal.leave(id, &job);
         self.proving -= usize::from(job.is_being_proved());
         if job.is_pooled() {
             out.commands.push(Command::Withdraw(pool_id(id)));
@@ -322,10 +279,6 @@ impl<C: Caller> Jobs<C> {
         let Some(job) = self.remove(out, id) else {
             return;
         };
-        self.release_hold(out.now, &job);
-        if let Promise::Copied(copy) = job.promise {
-            self.peers.end(copy);
-        }
         self.marked.extend(self.table.rivals(&job.slot()));
         let is_late = job.intent.deadline <= chain.tip().clock_ms || job.patience_ends <= out.now;
         // A caller that left no time for a calm commit has shown nothing about commits.

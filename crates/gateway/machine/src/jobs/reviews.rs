@@ -26,14 +26,9 @@ impl<C: Caller> Jobs<C> {
         let now = out.now;
         self.blocks = blocks;
         self.marked.extend(self.next_tick.drain(..));
-        self.note_tick(now);
-        self.peers.cannot_write = self.journal.is_stuck(now);
         self.log_queue.tick(now, self.to_send.bytes());
         if self.obstacle(chain, now).is_none() {
             self.could_promise_at = now;
-        }
-        for id in self.take_heeded(now) {
-            self.accept(chain, out, id);
         }
         if blocks != Blocks::Coming {
             self.margin.blocks_have_stopped(now);
@@ -50,11 +45,6 @@ impl<C: Caller> Jobs<C> {
         self.early.retain(|id| self.table.get(*id).is_some());
         if self.to_send.len() > 2 * self.table.len() {
             self.to_send.retain(|id| self.table.get(id).is_some());
-        }
-        for queue in [&mut self.to_copy, &mut self.owed_copies] {
-            if queue.len() > 2 * self.table.len() {
-                queue.retain(|id| self.table.get(*id).is_some());
-            }
         }
         let is_owed = self.table.owned > 0 || !self.rowless.is_empty();
         self.fruitless_since = is_owed.then(|| self.fruitless_since.unwrap_or(now));
@@ -97,7 +87,7 @@ impl<C: Caller> Jobs<C> {
         {
             return self.end(chain, out, id, Ending::Decided);
         }
-        // Nothing else shows that a peer's hold has run out, or that time alone has changed its chances.
+        // Nothing else shows that time alone has changed its chances.
         let is_unsure = job.is_owners
             && (!job.footing.is_sure || job.footing.is_in_time != self.is_in_time(chain, now, id));
         if waits

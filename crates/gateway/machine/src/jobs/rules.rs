@@ -93,7 +93,6 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn step(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) -> Result<(), Ending> {
-        self.renew_word(chain, out.now, id);
         let job = &self.table[id];
         if job.intent.deadline <= chain.tip().clock_ms {
             return Err(Ending::Decided);
@@ -138,15 +137,8 @@ impl<C: Caller> Jobs<C> {
             return self.prove_again(out, id, refusal);
         }
         let (job, slot) = (&self.table[id], self.table[id].slot());
-        if self.must_yield(out.now, job) {
-            return Err(Ending::Decided);
-        }
-        let mut may_send =
+        let may_send =
             job.proved().is_some() && parents == Lineage::Sent && !self.table.has_sent(&slot);
-        if may_send && self.must_hear_peers_first(out.now, job) {
-            self.early.push(id);
-            may_send = false;
-        }
         let job = &mut self.table[id];
         match &mut job.stage {
             Stage::Waiting { .. } => self.start(chain, out, id, must_be_held)?,
@@ -179,9 +171,6 @@ impl<C: Caller> Jobs<C> {
             }
         }
         self.set_footing(chain, out.now, id, footing);
-        if self.table[id].is_promised() && !self.table[id].intent.is_claim {
-            self.hold_line(chain, out.now, id);
-        }
         if parents < Lineage::Sent {
             self.hurry_parents(chain, out, id);
         }
@@ -220,7 +209,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn set_footing(&mut self, chain: &Chain, now: Instant, id: JobId, parents: Footing) {
-        let is_contested = self.is_contested(now, &self.table[id]);
+        let is_contested = self.is_contested(&self.table[id]);
         let is_in_time = self.is_in_time(chain, now, id);
         let job = &mut self.table[id];
         let footing = job.footing_on(parents, is_contested, is_in_time);

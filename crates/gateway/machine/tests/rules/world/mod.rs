@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tally_api::{Answer, Call, Cause, Refusal, ReplyBody, Request, Response, pb};
+use tally_api::{Answer, Call, Cause, Refusal, ReplyBody, Request, Response};
 use tally_gateway_machine::{Caller, Client, Config, Decoded, Figures, Gateway, Output};
 use tally_proof::{Effort, Prover, Verifier};
 use tally_protocol::{
@@ -33,8 +33,6 @@ use self::{
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const BLOCK: Duration = Duration::from_millis(125);
-/// What a gateway sent before it started or was found gone is too old by then.
-pub const STRAYS_MS: u64 = 9000;
 /// A call has its account's row by then, from a replica with no delay.
 pub const ROW_MS: u64 = 5;
 pub const GOOD_WITNESS: &[u8] = b"the owner's";
@@ -113,8 +111,6 @@ pub fn config(network: &TestNetwork, run: u64) -> Config {
         keyring: network.keyring(),
         key: key(30),
         credential: network.certify(Grant::Gateway, &key(30)),
-        datagram_key: None,
-        has_gateway_list: true,
         cores: 2,
         run,
         near_replicas: Vec::new(),
@@ -161,12 +157,6 @@ pub struct World {
     /// The rows and notes that slices have brought.
     pub items_fed: usize,
     pub client: Client,
-    /// For other gateways.
-    pub bulletins: Vec<(u32, pb::Bulletin)>,
-    pub journal: BTreeMap<u64, pb::JournalSegment>,
-    pub disk_hangs: bool,
-    /// How many the disk has room for.
-    pub disk_jobs: usize,
     pub follows: usize,
     pub offer_streams: usize,
     pub verified: usize,
@@ -190,7 +180,7 @@ impl World {
     /// A gateway that has been serving for a while.
     pub fn new() -> Self {
         let mut world = Self::starting(TestNetwork::default());
-        world.run(STRAYS_MS + 5000);
+        world.run(14_000);
         world
     }
 
@@ -221,10 +211,6 @@ impl World {
             rows_are_frozen: false,
             items_fed: 0,
             client: Client::Connection(1),
-            bulletins: Vec::new(),
-            journal: BTreeMap::new(),
-            disk_hangs: false,
-            disk_jobs: usize::MAX,
             follows: 0,
             offer_streams: 0,
             verified: 0,
@@ -258,9 +244,6 @@ impl World {
 
     pub fn restart_with(&mut self, config: Config) {
         self.gateway = Gateway::new(self.now, config);
-        for (number, segment) in self.journal.clone() {
-            self.gateway.recover(number, segment);
-        }
         (self.pool.jobs, self.follower, self.offers) = Default::default();
     }
 
@@ -293,23 +276,6 @@ impl World {
             self.gateway.handle_timeout(self.now);
             while let Some(output) = self.gateway.poll_output(self.now) {
                 self.carry_out(output);
-            }
-            if let Some(write) = self.gateway.poll_journal(self.now)
-                && !self.disk_hangs
-            {
-                (write.obsolete.iter()).for_each(|it| _ = self.journal.remove(it).unwrap());
-                let segments = self
-                    .journal
-                    .values()
-                    .chain(write.segment.iter().map(|it| &it.1));
-                if segments.map(|it| it.jobs.len()).sum::<usize>() > self.disk_jobs {
-                    (self.journal).extend(write.segment.map(|it| (it.0, Default::default())));
-                    self.gateway.handle_journal_failed(self.now);
-                } else {
-                    self.journal.extend(write.segment);
-                    self.gateway.handle_journal_written(self.now);
-                }
-                continue;
             }
             let timeout = self.gateway.poll_timeout();
             assert!(timeout > self.now, "the gateway would spin");
@@ -351,7 +317,6 @@ impl World {
             Output::Interest(interest) => self.interest(interest),
             Output::OpenOffers { stream, replica } => self.open_offers(stream, replica),
             Output::Offer(offered) => self.offer(offered),
-            Output::Bulletin(peer, bulletin) => self.bulletins.push((peer, bulletin)),
         }
     }
 

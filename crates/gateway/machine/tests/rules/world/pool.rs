@@ -25,6 +25,8 @@ pub struct Pool {
     /// So many of a payment's ancestors join the line with it, and are quoted again.
     pub taken_along: u64,
     pub is_unreachable: bool,
+    /// Otherwise the gateway reaches at most one dispatcher of several.
+    pub is_all_in_reach: bool,
     pub is_full: bool,
     /// A dispatcher answers, and has no prover.
     pub is_empty: bool,
@@ -105,6 +107,7 @@ impl World {
             slots: 8,
             backlog: self.pool.wait,
             height: is_up.then(|| self.ledger.height()),
+            reaches_most: is_up && self.pool.is_all_in_reach,
             delay: self.pool.round_trip
                 + (self.pool.link_free).map_or(Duration::ZERO, |at| at - self.now),
         }));
