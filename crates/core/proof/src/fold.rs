@@ -1,7 +1,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::{
-    Batch, Credential, DecodeError, Genesis, NetworkId, Signature, SigningKey, encode,
+    Batch, Credential, DecodeError, Entry, Genesis, NetworkId, Order, Orders, Run, Signature,
+    SigningKey, encode,
 };
 
 use crate::Proved;
@@ -44,5 +45,11 @@ impl Batcher {
                 signature: self.key.sign(digest),
             })
         })
+    }
+
+    /// Returns a log entry's bytes. Fails only if there are over `MAX_ORDERS`.
+    pub fn sign_orders(&self, run: Run, orders: &[Order]) -> Result<Bytes, DecodeError> {
+        let signed = Orders::sign(&self.network, (&self.key, self.credential), run, orders)?;
+        Ok(Entry::Orders(signed).to_bytes())
     }
 }

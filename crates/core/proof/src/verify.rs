@@ -3,7 +3,7 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tally_protocol::{
-    Batch, Credential, DecodeError, Entry, Genesis, Grant, Intent, PublicKey, RulebookId,
+    Batch, Credential, DecodeError, Entry, Genesis, Grant, Intent, Orders, PublicKey, RulebookId,
     SignatureBatch, Transaction, decode,
 };
 
@@ -132,6 +132,7 @@ impl Verifier {
             Entry::Directive(signed) if !signed.is_issued_by(&self.genesis) => {
                 return Err(VerifyError::ForgedDirective);
             }
+            Entry::Orders(orders) => self.verify_orders(orders)?,
             Entry::Directive(_) | Entry::Close(_) => {}
         }
         Ok(CheckedEntry(entry))
@@ -151,6 +152,14 @@ impl Verifier {
             .signed(&batch.digest(), &signature)
             .then_some(())
             .ok_or(VerifyError::Forged)
+    }
+
+    fn verify_orders(&self, orders: &Orders) -> Result<(), VerifyError> {
+        self.check_issued(&orders.gateway)?;
+        if orders.gateway.grant != Grant::Gateway {
+            return Err(VerifyError::WrongGrant);
+        }
+        (orders.is_signed(&self.genesis.network()).then_some(())).ok_or(VerifyError::Forged)
     }
 
     fn admit(&self, intent: &Intent, proof: &[u8]) -> Result<Proof, VerifyError> {

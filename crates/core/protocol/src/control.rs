@@ -80,12 +80,18 @@ impl Nullifier {
     }
 }
 
+impl Intent {
+    /// It ends a recovery, and does nothing else.
+    pub fn is_veto(&self) -> bool {
+        (self.nullifiers()).eq([Nullifier::of_veto(&self.account(), self.nonce())])
+    }
+}
+
 impl Register {
     /// Whether a freeze stops `intent`. It stops no veto, since it does not stop a recovery's delay.
     pub fn freezes(&self, intent: &Intent) -> bool {
-        let account = intent.account();
-        let is_veto = || (intent.nullifiers()).eq([Nullifier::of_veto(&account, intent.nonce())]);
-        self.controls().frozen.contains(&account) && !(self.is_past_release_5() && is_veto())
+        self.controls().frozen.contains(&intent.account())
+            && !(self.is_past_release_5() && intent.is_veto())
     }
 }
 

@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 use crate::{
     AccountId, Amendment, Batch, Change, Charter, Control, Credential, DecodeError, Genesis, Grant,
-    Hash, Header, Intent, Namespace, NetworkId, PublicKey, Signature, SigningKey, decode, encode,
+    Hash, Header, Intent, Namespace, NetworkId, Orders, PublicKey, Signature, SigningKey, decode,
+    encode,
 };
 
 // An entry's first byte.
@@ -15,12 +16,15 @@ pub(crate) const BATCH: u8 = 1;
 const DIRECTIVE: u8 = 2;
 const VERSION_1_CLOSE: u8 = 3;
 const CLOSE: u8 = 4;
+const ORDERS: u8 = 5;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Entry {
     Batch(Batch),
     Directive(SignedDirective),
     Close(Close),
+    /// They are in the log, and in no block.
+    Orders(Orders),
 }
 
 /// Ends a block. [`Header::next_times`](crate::Header::next_times) says what the header makes of it.
@@ -70,6 +74,9 @@ impl Entry {
                     pace: Some(pace),
                 })
             }),
+            Some(&ORDERS) => {
+                (decode::<Orders>("orders", &bytes[1..])?.within_limit()).map(Self::Orders)
+            }
             _ => Err(DecodeError::malformed("entry", "unknown kind")),
         }
     }
@@ -94,6 +101,7 @@ impl Entry {
         match self {
             Self::Batch(batch) => batch.bytes().clone(),
             Self::Directive(directive) => encode(&(DIRECTIVE, directive)).into(),
+            Self::Orders(orders) => encode(&(ORDERS, orders)).into(),
             Self::Close(Close { time_ms, pace }) => match pace {
                 None => encode(&(VERSION_1_CLOSE, time_ms)).into(),
                 Some(pace) => encode(&(CLOSE, time_ms, pace)).into(),
@@ -118,7 +126,7 @@ impl Entry {
     pub fn intents(&self) -> &[Intent] {
         match self {
             Self::Batch(batch) => batch.intents(),
-            Self::Directive(_) | Self::Close(_) => &[],
+            Self::Directive(_) | Self::Close(_) | Self::Orders(_) => &[],
         }
     }
 
@@ -135,14 +143,14 @@ impl Entry {
 }
 
 /// A header's `entries_hash`: the block's batches and directives in log order, rejected
-/// transactions included, so that the judging can be audited. A close adds nothing.
+/// transactions included, so that the judging can be audited. Closes and orders add nothing.
 pub fn entries_hash<'a>(network: &NetworkId, entries: impl IntoIterator<Item = &'a Entry>) -> Hash {
     let mut hasher = Namespace::Entries.hasher();
     for entry in entries {
         match entry {
             Entry::Batch(batch) => hasher.value(&batch.digest()),
             Entry::Directive(signed) => hasher.value(&signed.directive.digest(network)),
-            Entry::Close(_) => {}
+            Entry::Close(_) | Entry::Orders(_) => {}
         }
     }
     hasher.finish()

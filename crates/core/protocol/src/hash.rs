@@ -53,6 +53,8 @@ pub enum Namespace {
     Tier,
     RuledState,
     Veto,
+    Orders,
+    Reservations,
 }
 
 impl Namespace {
@@ -94,6 +96,8 @@ impl Namespace {
             Self::Tier => b"tally1 tier\n",
             Self::Veto => b"tally1 veto\n",
             Self::RuledState => b"tally1 ruled state\n",
+            Self::Orders => b"tally1 orders\n",
+            Self::Reservations => b"tally1 reservations\n",
             Self::Derived => b"tally1 derived\n",
         }
     }

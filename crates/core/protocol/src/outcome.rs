@@ -98,7 +98,7 @@ pub enum Outcome {
     Pending {
         tip: Box<SignedHeader>,
     },
-    /// The gateway holds it, and goes on without the caller. That is not durable.
+    /// Its nonce is reserved for it, and the gateways go on without the caller.
     Accepted {
         expected_wait_ms: u32,
         tip: Box<SignedHeader>,
@@ -162,4 +162,6 @@ pub enum Rejection {
     OverCeiling,
     #[error("this account needs a permit from the operator before it can open")]
     NoPermit,
+    #[error("its nonce is reserved for another payment, which was accepted")]
+    Reserved,
 }

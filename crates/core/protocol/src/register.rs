@@ -232,6 +232,16 @@ impl Register {
         self.least_release > 5
     }
 
+    /// Whether servers of 0.6.0, which cannot read [`Orders`](crate::Orders), are shut out.
+    pub fn allows_reservations(&self) -> bool {
+        self.least_release > 6
+    }
+
+    /// The height of the block that last replaced a rulebook, or 0.
+    pub fn rulebook_since(&self) -> u64 {
+        self.former_rulebooks.last().map_or(0, |(_, since)| *since)
+    }
+
     pub fn rulebook(&self) -> Option<&Rulebook> {
         self.rulebook.as_ref()
     }

@@ -86,7 +86,7 @@ impl<'a> Judge<'a> {
                 directives.obey(genesis, signed, self.height);
                 self.issuer = directives.issuer(genesis);
             }
-            Entry::Directive(_) | Entry::Close(_) => {}
+            Entry::Directive(_) | Entry::Close(_) | Entry::Orders(_) => {}
         }
         Vec::new()
     }

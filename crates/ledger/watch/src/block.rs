@@ -144,6 +144,7 @@ impl Block {
             note_proof: pack(&whole.note_tree.multiproof(&part.notes)),
             note_indexes: part.notes,
             overflowed_tags: pack(&overflowed),
+            ..Cut::default()
         }
     }
 }

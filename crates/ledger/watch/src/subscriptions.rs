@@ -340,6 +340,7 @@ impl Stream {
             serial: self.in_force,
             first_rows: pack(&rows),
             height: self.next.map_or(0, |next| next - 1),
+            ..Slice::default()
         })
     }
 }

@@ -60,7 +60,7 @@ impl Books {
                     self.issuer = self.directives.issuer(&self.keyring);
                     continue;
                 }
-                Entry::Close(_) => continue,
+                Entry::Close(_) | Entry::Orders(_) => continue,
             };
             self.report.batches += 1;
             for (index, intent) in batch.intents().iter().enumerate() {

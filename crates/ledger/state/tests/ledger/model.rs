@@ -97,7 +97,7 @@ impl Model {
                     }
                     _ => {}
                 },
-                Entry::Close(_) => {}
+                Entry::Close(_) | Entry::Orders(_) => {}
             }
         }
         let first_position = parent.first_position + u64::from(parent.note_count);
