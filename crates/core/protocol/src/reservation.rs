@@ -151,9 +151,9 @@ impl Orders {
     }
 
     /// How many of them are a [`Order::Reserve`], each of which takes credit.
-    pub fn promises(&self) -> u64 {
+    pub fn promises(&self) -> usize {
         let is_reserve = |it: &&Order| matches!(it, Order::Reserve(_));
-        self.orders.iter().filter(is_reserve).count() as u64
+        self.orders.iter().filter(is_reserve).count()
     }
 }
 

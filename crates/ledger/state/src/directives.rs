@@ -47,13 +47,13 @@ impl Directives {
         bytes
     }
 
-    pub fn read_appendix(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+    pub fn read_appendix(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
         let (charter, controls, permits) =
-            <(Option<SignedCharter>, Controls, Vec<AccountId>)>::deserialize(&mut bytes)?;
+            <(Option<SignedCharter>, Controls, Vec<AccountId>)>::deserialize(bytes)?;
         self.permits = permits.into_iter().collect();
         self.register = Arc::new(match bytes {
             [] => Register::unopened(self.register.revoked().clone(), charter, controls),
-            open => borsh::from_slice(open)?,
+            _ => Register::deserialize(bytes)?,
         });
         Ok(())
     }

@@ -16,7 +16,9 @@ const MAGIC: &[u8; 12] = b"tally-ledger";
 pub(crate) const VERSION: u32 = 1;
 /// That of a manifest once the register is open.
 pub(crate) const WITH_REGISTER: u32 = 3;
-const NEWEST_VERSION: u32 = WITH_REGISTER;
+/// That of a manifest which names a file of reservations.
+pub(crate) const WITH_RESERVATIONS: u32 = 4;
+const NEWEST_VERSION: u32 = WITH_RESERVATIONS;
 pub(crate) const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u32>();
 pub(crate) const UNFINISHED: &str = "unfinished";
 

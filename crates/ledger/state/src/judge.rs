@@ -8,11 +8,11 @@ use tally_protocol::{
     Rejection, Supply,
 };
 
-use crate::StorageError;
 use crate::directives::Directives;
 use crate::leaves::{Account, Spent};
 use crate::touched::{Place, Touched};
 use crate::view::State;
+use crate::{Source, StorageError};
 
 /// What one block made of one copy of a transaction.
 pub type Verdict = Result<(), Rejection>;
@@ -20,6 +20,7 @@ pub type Verdict = Result<(), Rejection>;
 /// A block part-way through being judged.
 pub(crate) struct Judge<'a> {
     parent: &'a State,
+    source: &'a Source,
     height: u64,
     version: u8,
     clock_ms: u64,
@@ -40,6 +41,7 @@ impl<'a> Judge<'a> {
     /// Fetches all the state that `entries` can depend on.
     pub fn new(
         parent: &'a State,
+        source: &'a Source,
         entries: &[Entry],
         version: u8,
         clock_ms: u64,
@@ -58,6 +60,7 @@ impl<'a> Judge<'a> {
         );
         Ok(Self {
             parent,
+            source,
             height: parent.summary.header.height + 1,
             version,
             clock_ms,
@@ -146,11 +149,17 @@ impl<'a> Judge<'a> {
             return Err(Rejection::Supply);
         }
         let supply = change.apply_to(self.supply).ok_or(Rejection::Supply)?;
-        if self.directives.register.applies_controls() {
-            self.pass_controls(intent, &current, supply)?;
+        let has_controls = self.directives.register.applies_controls();
+        let uses_permit = has_controls && self.pass_controls(intent, &current, supply)?;
+        // The last check, since a replay knows only that the block rejected the transaction.
+        if self.is_reserved(intent, reference.height) {
+            return Err(Rejection::Reserved);
+        }
+
+        if uses_permit {
+            (Arc::make_mut(&mut self.directives).permits).remove_mut(&intent.account());
         }
         self.supply = supply;
-
         self.links.push(current.height);
         let (commitment, nonce) = (intent.new_commitment(), intent.nonce());
         let state = AccountLeaf {
@@ -177,8 +186,13 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
-    /// The last check, since passing it uses up a permit.
-    fn pass_controls(&mut self, intent: &Intent, current: &AccountLeaf, supply: u64) -> Verdict {
+    /// Returns whether the transaction uses up a permit.
+    fn pass_controls(
+        &self,
+        intent: &Intent,
+        current: &AccountLeaf,
+        supply: u64,
+    ) -> Result<bool, Rejection> {
         let (account, controls) = (intent.account(), self.directives.register.controls());
         if self.directives.register.freezes(intent) {
             return Err(Rejection::Frozen);
@@ -186,16 +200,23 @@ impl<'a> Judge<'a> {
         if supply > self.supply && controls.ceiling.is_some_and(|ceiling| supply > ceiling) {
             return Err(Rejection::OverCeiling);
         }
-        if current.commitment == EMPTY_COMMITMENT && current.nonce == 0 {
-            if self.directives.permits.contains(&account) {
-                Arc::make_mut(&mut self.directives)
-                    .permits
-                    .remove_mut(&account);
-            } else if controls.requires_permits && account != self.issuer {
-                return Err(Rejection::NoPermit);
+        let opens = current.commitment == EMPTY_COMMITMENT && current.nonce == 0;
+        let has_permit = opens && self.directives.permits.contains(&account);
+        if opens && !has_permit && controls.requires_permits && account != self.issuer {
+            return Err(Rejection::NoPermit);
+        }
+        Ok(has_permit)
+    }
+
+    /// By the reservations as the block before left them.
+    fn is_reserved(&self, intent: &Intent, reference: u64) -> bool {
+        match self.source {
+            Source::Log { .. } => (self.parent.summary.reservations).holds_back(intent, reference),
+            Source::Block { rejected } => {
+                self.directives.register.allows_reservations()
+                    && rejected.binary_search(&self.intents_seen).is_ok()
             }
         }
-        Ok(())
     }
 }
 

@@ -7,17 +7,19 @@ use std::{io, mem};
 
 use rayon::prelude::*;
 use tally_protocol::{
-    ChainTime, Close, Entry, FIRST_VERSION, FundedAccount, Genesis, Header, ListTree, RELEASE,
-    VERSION, entries_hash,
+    AccountId, ChainTime, Close, Entry, FIRST_VERSION, FundedAccount, Genesis, Header, JudgedEntry,
+    ListTree, Orders, RELEASE, VERSION, entries_hash,
 };
 
 use crate::eras::Eras;
 use crate::funding::{FundingError, Rows};
-use crate::judge::{Judge, Verdict};
+use crate::judge::{Judge, Verdict, current_state};
 use crate::leaves::Account;
 use crate::tree::Tree;
-use crate::view::{State, Summary};
-use crate::{Checkpoint, StorageError, View, workers};
+use crate::view::{ACCOUNTS_ARE_IN_MEMORY, State, Summary};
+use crate::{
+    Checkpoint, JudgedBlock, ReservationChanges, Reservations, StorageError, View, workers,
+};
 
 /// Earlier states that the ledger waits for readers to drop. One that is held for longer is freed
 /// on another thread.
@@ -36,6 +38,27 @@ pub struct Ledger {
     keys: usize,
 }
 
+/// Where a block's entries come from, which decides how reservations bear on them.
+#[derive(Clone, Debug)]
+pub enum Source {
+    /// The log, which also has the orders that came since the last block.
+    Log { orders: Vec<Orders> },
+    /// A committed block, which has no orders. So it is believed if it rejects a transaction that breaks
+    /// no other rule. `rejected` has the places, rising, among all its intents.
+    Block { rejected: Vec<usize> },
+}
+
+impl Source {
+    pub fn of_block(entries: &[JudgedEntry]) -> Self {
+        let marks = (entries.iter())
+            .flat_map(|it| (0..it.entry.intents().len()).map(|index| it.is_accepted(index)));
+        let rejected = marks.enumerate().filter(|(_, is_accepted)| !is_accepted);
+        Self::Block {
+            rejected: rejected.map(|(place, _)| place).collect(),
+        }
+    }
+}
+
 /// What one block came to.
 #[derive(Clone, Debug)]
 pub struct Applied {
@@ -48,6 +71,7 @@ pub struct Applied {
     pub notes: ListTree,
     /// For each accepted transaction, the block of its account's transaction before, or 0.
     pub links: Vec<u64>,
+    pub reservations: ReservationChanges,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -108,12 +132,13 @@ impl Ledger {
         checkpoint: &Checkpoint,
     ) -> Result<Self, StorageError> {
         let (dir, manifest) = (checkpoint.dir(), checkpoint.manifest());
-        let summary = manifest.summary.clone();
+        let mut summary = manifest.summary.clone();
         if summary.header.network != genesis.network() {
             return Err(StorageError::OtherNetwork {
                 path: checkpoint.path(),
             });
         }
+        summary.reservations = checkpoint.reservations()?;
         let (accounts, eras) = workers::run(|| {
             rayon::join(
                 || Tree::load_runs(dir, &manifest.accounts),
@@ -158,9 +183,19 @@ impl Ledger {
         &self.view
     }
 
+    /// [`Self::apply_from`] a log that had no orders.
+    pub fn apply(&mut self, entries: &[Entry], close: &Close) -> Result<Applied, ApplyError> {
+        self.apply_from(&Source::Log { orders: Vec::new() }, entries, close)
+    }
+
     /// Judges the batches and directives that were ordered since the last block, and ends the block
     /// with `close`. The caller has checked the batches' proofs. An error changes nothing.
-    pub fn apply(&mut self, entries: &[Entry], close: &Close) -> Result<Applied, ApplyError> {
+    pub fn apply_from(
+        &mut self,
+        source: &Source,
+        entries: &[Entry],
+        close: &Close,
+    ) -> Result<Applied, ApplyError> {
         let parent = &*self.view.0;
         let height = parent.summary.header.height + 1;
         let version = self.view.next_version();
@@ -181,8 +216,9 @@ impl Ledger {
             }
         }
         let work = keys.max(mem::replace(&mut self.keys, keys) / 4);
-        let (state, applied) =
-            workers::run_for(work, || next_block(parent, entries, version, close, dead))?;
+        let (state, applied) = workers::run_for(work, || {
+            next_block(parent, source, entries, version, close, dead)
+        })?;
         if self.retired.len() == MOST_RETIRED {
             self.retired.pop_front();
         }
@@ -220,6 +256,7 @@ impl Ledger {
 
 fn next_block(
     parent: &State,
+    source: &Source,
     entries: &[Entry],
     version: u8,
     close: &Close,
@@ -228,7 +265,7 @@ fn next_block(
     let previous = &parent.summary.header;
     let height = previous.height + 1;
     let times = previous.next_times(&parent.genesis, version, close);
-    let mut judge = Judge::new(parent, entries, version, times.clock_ms)?;
+    let mut judge = Judge::new(parent, source, entries, version, times.clock_ms)?;
     let verdicts: Vec<_> = entries.iter().map(|entry| judge.entry(entry)).collect();
 
     let dead = dead.iter_mut().map(|it| (&mut it.accounts, &mut it.eras));
@@ -288,6 +325,7 @@ fn next_block(
     };
     let mut summary = parent.summary.clone().followed_by(header.clone());
     summary.directives = judge.directives;
+    let reservations = follow_reservations(&mut summary, &accounts, source, entries, &verdicts);
     let state = State {
         genesis: parent.genesis.clone(),
         summary,
@@ -302,8 +340,35 @@ fn next_block(
             transactions,
             notes,
             links: judge.links,
+            reservations,
         },
     ))
+}
+
+/// `summary` and `accounts` are otherwise as the block leaves them.
+fn follow_reservations(
+    summary: &mut Summary,
+    accounts: &Tree<Account>,
+    source: &Source,
+    entries: &[Entry],
+    verdicts: &[Vec<Verdict>],
+) -> ReservationChanges {
+    let Source::Log { orders } = source else {
+        summary.reservations = Reservations::default();
+        return ReservationChanges::default();
+    };
+    let judged = (entries.iter().flat_map(Entry::read_intents)).zip(verdicts.iter().flatten());
+    summary.reservations.follow(JudgedBlock {
+        height: summary.header.height,
+        clock: summary.header.clock_ms,
+        register: &summary.directives.register,
+        accepted: judged.filter_map(|(intent, verdict)| verdict.is_ok().then_some(intent)),
+        state_of: |id: &AccountId| {
+            let state = current_state(accounts.get(&id.0).expect(ACCOUNTS_ARE_IN_MEMORY).as_ref());
+            (state.nonce, state.commitment)
+        },
+        orders,
+    })
 }
 
 /// The trees of the accepted transactions and of their notes.

@@ -13,6 +13,7 @@ mod judge;
 mod leaves;
 mod ledger;
 mod manifest;
+mod reservations;
 mod touched;
 mod tree;
 mod view;
@@ -22,6 +23,7 @@ pub use checkpoint::{Checkpoints, DEFAULT_LATE_CLAIM_BYTES, DEFAULT_RESIDENT_ERA
 pub use file::{StorageError, bytes_read};
 pub use funding::{FundingError, funding};
 pub use judge::Verdict;
-pub use ledger::{Applied, ApplyError, Ledger};
+pub use ledger::{Applied, ApplyError, Ledger, Source};
 pub use manifest::{Checkpoint, Verified};
+pub use reservations::{JudgedBlock, MAX_RESERVATIONS, ReservationChanges, Reservations};
 pub use view::{Outlook, View};

@@ -7,15 +7,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_files::read_twice_if;
-use tally_protocol::Header;
+use tally_protocol::{AccountReservations, Header};
 
-use crate::StorageError;
-use crate::file::{FileInfo, FileReader, FileWriter, WITH_REGISTER, sync_dir};
+use crate::file::{FileInfo, FileReader, FileWriter, WITH_REGISTER, WITH_RESERVATIONS, sync_dir};
 use crate::leaves::Spent;
 use crate::tree::{PAGES_EXTENSION, Run, SavedPages, SavedPatch, Tree};
 use crate::view::Summary;
+use crate::{Reservations, StorageError};
 
 pub(crate) const EXTENSION: &str = "manifest";
+pub(crate) const RESERVATIONS_EXTENSION: &str = "reserved";
 const STEM: &str = "checkpoint-";
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,6 +25,9 @@ pub(crate) struct Manifest {
     pub position: Vec<u8>,
     pub accounts: Vec<Run>,
     pub eras: Vec<SavedEra>,
+    /// It follows the register, and only while anything is reserved.
+    #[borsh(skip)]
+    pub reservations: Option<FileInfo>,
 }
 
 impl Manifest {
@@ -31,12 +35,17 @@ impl Manifest {
         [
             tally_protocol::encode(self),
             self.summary.directives.appendix(),
+            self.reservations
+                .iter()
+                .flat_map(tally_protocol::encode)
+                .collect(),
         ]
         .concat()
     }
 
     fn format(&self) -> u32 {
         match self.summary.directives.register.is_open() {
+            true if self.reservations.is_some() => WITH_RESERVATIONS,
             true => WITH_REGISTER,
             false => self.summary.header.version.into(),
         }
@@ -45,7 +54,10 @@ impl Manifest {
     fn from_bytes(mut bytes: &[u8]) -> std::io::Result<Self> {
         let mut manifest = Self::deserialize(&mut bytes)?;
         if !bytes.is_empty() {
-            Arc::make_mut(&mut manifest.summary.directives).read_appendix(bytes)?;
+            Arc::make_mut(&mut manifest.summary.directives).read_appendix(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            manifest.reservations = Some(borsh::from_slice(bytes)?);
         }
         Ok(manifest)
     }
@@ -184,6 +196,20 @@ impl Checkpoint {
         Ok(saved.map(|saved| tree.rebased(&saved, self.height())))
     }
 
+    pub(crate) fn reservations(&self) -> Result<Reservations, StorageError> {
+        let Some(info) = &self.manifest.reservations else {
+            return Ok(Reservations::default());
+        };
+        let body = FileReader::read_all(&self.dir, info)?;
+        let (mut rest, mut accounts) = (&body[..], Vec::new());
+        while !rest.is_empty() {
+            accounts.push(AccountReservations::deserialize(&mut rest).map_err(|_| {
+                StorageError::damaged(&self.dir.join(&info.name), "it does not list reservations")
+            })?);
+        }
+        Ok(Reservations::restored(self.header().clock_ms, accounts))
+    }
+
     pub(crate) fn dir(&self) -> &Path {
         &self.dir
     }
@@ -206,6 +232,7 @@ impl Checkpoint {
             .iter()
             .map(|run| &run.file)
             .chain(eras)
+            .chain(&self.manifest.reservations)
             .chain([&self.file])
     }
 

@@ -20,7 +20,7 @@ use crate::eras::Eras;
 use crate::judge::current_state;
 use crate::leaves::Account;
 use crate::tree::Tree;
-use crate::{StorageError, workers};
+use crate::{Reservations, StorageError, workers};
 
 /// The whole state after one block. It never changes, and cloning it is cheap.
 ///
@@ -46,6 +46,9 @@ pub(crate) struct Summary {
     /// Every header's hash, this one's included.
     pub chain: Frontier,
     pub directives: Arc<Directives>,
+    /// A checkpoint has them in a file of their own.
+    #[borsh(skip)]
+    pub reservations: Reservations,
 }
 
 /// What the state alone says of an intent.
@@ -133,6 +136,11 @@ impl View {
 
     pub fn register(&self) -> &Arc<Register> {
         &self.0.summary.directives.register
+    }
+
+    /// There are none in a ledger that is made [from blocks](crate::Source::Block).
+    pub fn reservations(&self) -> &Reservations {
+        &self.0.summary.reservations
     }
 
     /// The permits that no account has used yet.
@@ -274,7 +282,7 @@ impl View {
     }
 }
 
-const ACCOUNTS_ARE_IN_MEMORY: &str = "the account tree never reads the disk";
+pub(crate) const ACCOUNTS_ARE_IN_MEMORY: &str = "the account tree never reads the disk";
 
 /// Narrows down the blocks that could hold an intent whose nonce the account has reached.
 fn where_nonce_went(intent: &Intent, account: &AccountLeaf) -> Outlook {
@@ -305,6 +313,7 @@ impl Summary {
             recent,
             chain,
             directives,
+            reservations: Reservations::default(),
         }
         .followed_by(header)
     }

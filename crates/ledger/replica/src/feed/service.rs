@@ -97,6 +97,7 @@ impl Feeds {
             last_header: request.last_header.clone(),
             charter: request.charter.clone(),
             release: request.release,
+            run: 0,
         };
         let mut subscriber = self.admit(role, &opening).await?;
         let (driver, headers_only) = (self.driver.clone(), request.headers_only);

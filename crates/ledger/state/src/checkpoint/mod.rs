@@ -3,17 +3,18 @@
 mod old_eras;
 
 use std::collections::{BTreeMap, HashSet};
+use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tally_files::LazyFile;
 
-use crate::file::{FileWriter, Pause, UNFINISHED, VERSION, sync_dir};
+use crate::file::{FileInfo, FileWriter, Pause, UNFINISHED, VERSION, sync_dir};
 use crate::leaves::Spent;
-use crate::manifest::{self, Manifest, SavedEra, Verified, file_names};
+use crate::manifest::{self, Manifest, RESERVATIONS_EXTENSION, SavedEra, Verified, file_names};
 use crate::tree::{Lacking, PAGES_EXTENSION, PATCH_EXTENSION, RUN_EXTENSION, Stack, Tree};
 use crate::view::Summary;
-use crate::{Checkpoint, StorageError, View, workers};
+use crate::{Checkpoint, Reservations, StorageError, View, workers};
 
 /// The era that notes are being made in. One more would take 1.6 GB, to save its late claims about
 /// 25 µs each.
@@ -177,9 +178,11 @@ impl Checkpoints {
         let budget = if is_open { self.late_claim_bytes } else { 0 };
         let save_old = || self.save_old_eras(draft.old_eras, height, budget);
         eras.extend(workers::run_aside(save_old)?);
+        let mut summary = draft.summary;
         let manifest = Manifest {
             eras: eras.into_values().collect(),
-            summary: draft.summary,
+            reservations: self.save_reservations(&mem::take(&mut summary.reservations), height)?,
+            summary,
             position,
             accounts,
         };
@@ -245,6 +248,7 @@ impl Checkpoints {
             RUN_EXTENSION,
             PAGES_EXTENSION,
             PATCH_EXTENSION,
+            RESERVATIONS_EXTENSION,
             UNFINISHED,
         ] {
             for name in names.iter().filter(|name| !needed.contains(name.as_str())) {
@@ -258,6 +262,22 @@ impl Checkpoints {
             }
         }
         Ok(())
+    }
+
+    /// They last for seconds, so no checkpoint builds on the last one's.
+    fn save_reservations(
+        &self,
+        all: &Reservations,
+        height: u64,
+    ) -> Result<Option<FileInfo>, StorageError> {
+        if all.accounts().next().is_none() {
+            return Ok(None);
+        }
+        let mut file = self.create(format!("reservations-{height}"))?;
+        for account in all.accounts() {
+            file.append(|out| out.extend(tally_protocol::encode(account)))?;
+        }
+        file.finish(RESERVATIONS_EXTENSION).map(Some)
     }
 
     fn saved(&self, era: usize) -> Option<&SavedEra> {
