@@ -8,17 +8,20 @@ use tally_api::{
     pb::{self, outcome_response::Outcome},
 };
 use tally_protocol::{
-    CheckedHeader, DecodeError, Hash, HeaderChecker, IntentId, NotePath, Output, PartialTree,
+    AccountReservations, CheckedHeader, DecodeError, Hash, HeaderChecker, IntentId, NotePath, Output, PartialTree,
     PublicKey, Receipt, Rejection, Requirements, Tag, decode, encode,
 };
 
-use crate::jobs::Job;
+use crate::{accounts::AccountKey, jobs::Job};
 
 /// Its block comes first, and its `serial` and `first_rows` take effect after that.
 pub struct Slice {
     pub(crate) block: Option<Block>,
     pub(crate) serial: u64,
     pub(crate) first_rows: Vec<AccountRow>,
+    pub(crate) first_reservations: Vec<AccountReservations>,
+    /// Accounts of which this run may keep a reservation.
+    pub(crate) kept: Vec<AccountKey>,
     /// That of the block at which those rows hold.
     pub(crate) height: u64,
 }
@@ -30,6 +33,8 @@ impl Slice {
             block: block.transpose()?,
             serial: slice.serial,
             first_rows: AccountRow::unpack(&slice.first_rows)?.to_vec(),
+            first_reservations: reservations(&slice.first_reservations)?,
+            kept: unpack(&slice.kept, |it| it)?,
             height: slice.height,
         })
     }
@@ -50,6 +55,9 @@ pub struct Block {
     pub(crate) accepted: Vec<Hash>,
     pub(crate) changes: Vec<AccountRow>,
     pub(crate) rejected: Vec<(IntentId, Rejection)>,
+    /// Of the watched accounts whose reservations it has changed.
+    pub(crate) reservations: Vec<AccountReservations>,
+    pub(crate) lost_races: Vec<pb::AccountsLostRace>,
     pub(crate) revoked: Vec<PublicKey>,
     pub(crate) requirements: Option<Requirements>,
     pub(crate) leader: Option<u32>,
@@ -91,6 +99,8 @@ impl Block {
                 .then(|| decode("requirements", &cut.requirements))
                 .transpose()?,
             overflowed_tags: unpack(&cut.overflowed_tags, Tag)?,
+            reservations: reservations(&cut.reservations)?,
+            lost_races: cut.lost_races,
             indexes: cut.indexes,
             leader: cut.leader,
             notes: Some(notes),
@@ -104,6 +114,13 @@ impl Block {
     /// Keys that have been revoked, by this block or before it.
     pub fn revoked(&self) -> &[PublicKey] {
         &self.revoked
+    }
+}
+
+fn reservations(bytes: &[u8]) -> Result<Vec<AccountReservations>, DecodeError> {
+    match bytes {
+        [] => Ok(Vec::new()),
+        _ => decode("reservations", bytes),
     }
 }
 

@@ -172,6 +172,11 @@ impl Chain {
         (interval.max(seen_for)).saturating_sub(genesis.shortest_interval())
     }
 
+    /// The chain clock, or a little less.
+    pub fn clock_ms(&self, now: Instant) -> u64 {
+        (self.tip().clock_ms).saturating_add((now - self.tip_came).as_millis() as u64)
+    }
+
     /// How long until the chain clock, which runs through an outage, reaches `deadline`.
     pub fn time_until(&self, now: Instant, deadline: u64) -> Duration {
         let at_tip = Duration::from_millis(deadline.saturating_sub(self.tip().clock_ms));

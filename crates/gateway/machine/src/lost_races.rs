@@ -1,5 +1,6 @@
 //! The transactions that have lately lost their nonce, at any gateway. They go out with their
 //! account's receipts, so that a device which is always a nonce ahead learns that another waits.
+//! The loser's gateway tells every replica, and each tells the gateways that watch the account there.
 //!
 //! It is only a hint. One that is dropped is made good by the loser's next try.
 
@@ -108,6 +109,10 @@ impl LostRaces {
     pub fn of(&self, account: &AccountKey) -> Option<Vec<Bytes>> {
         let races = self.by_account.get(account)?;
         Some(races.iter().map(|it| encode(it).into()).collect())
+    }
+
+    pub fn has_untold(&self) -> bool {
+        !self.untold.is_empty()
     }
 
     pub fn take_untold(&mut self) -> Vec<pb::AccountsLostRace> {

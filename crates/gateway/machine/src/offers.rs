@@ -265,12 +265,13 @@ impl Offers {
     }
 
     /// The next batch, if the credit allows. An idle stream still reports once a tick, or less often
-    /// while all is well.
+    /// while all is well, or at once if the gateway `has_orders` to add.
     pub fn poll(
         &mut self,
         now: Instant,
         pool_wait: Duration,
         delay: Option<Duration>,
+        has_orders: bool,
     ) -> Option<Offered> {
         let stream = self.stream.as_mut()?;
         let is_calm = pool_wait.is_zero() && delay.is_some_and(|it| it < CALM_DELAY);
@@ -280,15 +281,15 @@ impl Offers {
         if let Some(batch) = batch {
             stream.carried += 1;
             stream.sent_bytes += batch.len() as u64;
-        } else if now < self.last_offer + if has_news { TICK } else { CALM_REPORT } {
+        } else if !has_orders && now < self.last_offer + if has_news { TICK } else { CALM_REPORT } {
             return None;
         }
         (self.last_offer, self.was_calm) = (now, is_calm);
         Some(Offered {
-            copied_to: 0,
             entries: batch.cloned().into_iter().collect(),
             pool_wait_ms: millis(pool_wait),
             delay_ms: delay.map(millis),
+            ..Offered::default()
         })
     }
 }

@@ -52,7 +52,7 @@ const AMENDS: u32 = 3;
 /// A dispatcher that is this many blocks behind another is late, however fast it answers.
 const LAGGING_BLOCKS: u64 = LIFETIME_BLOCKS / 6;
 /// Behind the gateway by more, its proofs would too often expire, so it gets no job at all.
-const STALE_BLOCKS: u64 = LIFETIME_BLOCKS / 2;
+pub const STALE_BLOCKS: u64 = LIFETIME_BLOCKS / 2;
 /// A link is clogged if a ping has waited this long, and this much has been sent behind it.
 pub(crate) const CLOGGED_AFTER: Duration = TICK.saturating_mul(ROUNDS as u32 / 2);
 const CLOGGED_BYTES: u64 = 1 << 20;

@@ -12,7 +12,7 @@ mod types;
 mod voids;
 pub mod wire;
 
-pub use health::TICK;
+pub use health::{STALE_BLOCKS, TICK};
 pub use route::{account_digest, rendezvous};
 pub use router::{Lane, Output, Router};
 pub use types::*;

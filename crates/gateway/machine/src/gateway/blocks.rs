@@ -8,7 +8,7 @@ use tally_protocol::RegisteredNode;
 
 use super::{Gateway, ITSELF};
 use crate::{
-    Block, Caller, FIRST_MIRROR, Probed, Slice, StreamId, chain::Chain, offers::Offers,
+    Block, Caller, FIRST_MIRROR, Probed, Slice, StreamId, accounts::key_of, chain::Chain, offers::Offers,
     outbox::Purpose,
 };
 
@@ -79,7 +79,7 @@ impl<C: Caller> Gateway<C> {
         // Rows of any other block than the tip would not be exact.
         let is_level = Some(slice.height) == self.chain.as_ref().map(Chain::height);
         match is_sound && (is_level || slice.serial == 0) {
-            true => self.start_watches(&slice),
+            true => self.start_watches(slice),
             false => self.feed.stream_ended(stream, &mut self.out),
         }
         if has_block {
@@ -89,16 +89,25 @@ impl<C: Caller> Gateway<C> {
     }
 
     /// Makes the keys live that the slice puts in force, and lets those go on who waited for them.
-    fn start_watches(&mut self, slice: &Slice) {
+    fn start_watches(&mut self, slice: Slice) {
         let (Some(chain), out) = (&mut self.chain, &mut self.out) else {
             return;
         };
         let mut tags = out.watches.answered(slice.serial);
         tags.retain(|tag| chain.start_mailbox(*tag));
-        for row in (slice.first_rows.iter()).filter(|it| out.watches.is_in_force(&it.account)) {
-            chain.accounts.start(row);
-            self.jobs.row_came(&row.account);
+        let mut rows = slice.first_rows;
+        rows.retain(|it| out.watches.is_in_force(&it.account));
+        rows.iter().for_each(|it| chain.accounts.start(it));
+        for reserved in slice.first_reservations {
+            if out.watches.is_in_force(&key_of(&reserved.account)) {
+                chain.accounts.set_reservations(reserved);
+            }
         }
+        for row in &rows {
+            self.jobs.row_came(&row.account);
+            self.jobs.reservations_came(chain, out, row.account);
+        }
+        (slice.kept.into_iter()).for_each(|it| self.jobs.may_keep(chain, out, it));
         self.jobs.advance(chain, out);
         self.listeners.tags_started(chain, out, tags);
         self.sort_waiting_calls();
@@ -149,7 +158,17 @@ impl<C: Caller> Gateway<C> {
         chain.measure_lag(&self.replicas);
         chain.accounts.apply(&block.changes);
         (block.overflowed_tags.iter()).for_each(|tag| chain.overflow_mailbox(*tag));
+        let mut reserved = Vec::new();
+        for new in std::mem::take(&mut block.reservations) {
+            let account = key_of(&new.account);
+            self.jobs.mark_reserved(account, &new.chain);
+            (self.jobs).mark_reserved(account, &chain.accounts.set_reservations(new));
+            reserved.push(account);
+        }
+        out.lost_races.hear(now, &block.lost_races);
         let foreign = self.jobs.settle(chain, out, &block);
+        (reserved.into_iter()).for_each(|it| self.jobs.reservations_came(chain, out, it));
+        self.jobs.inherit(chain, out);
         self.jobs.advance(chain, out);
         self.listeners.match_tip(chain, out, &block.overflowed_tags);
         out.commands.push(Command::Tip { height });

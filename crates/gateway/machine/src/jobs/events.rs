@@ -8,6 +8,7 @@ use tally_protocol::{Outcome, Rejection};
 use super::{
     Ending, JobId, Jobs, Verdicts,
     job::{Account, Footing, Order, Promise, Proof, Source, Stage, Vetting},
+    keeping::ADOPTED,
     look_up,
     rules::spoiled,
     suspects::refusal_for,
@@ -17,7 +18,7 @@ use super::{
 use crate::{
     Block, Caller, Output, Receipts, Waits,
     chain::Chain,
-    limits::{ATTEMPTS, LONGEST_JOB, RECEIPT_GROUP},
+    limits::{ATTEMPTS, LONGEST_JOB, RECEIPT_GROUP, REFUSALS_OF_ADOPTED},
     offers::millis,
     outbox::Outbox,
 };
@@ -84,8 +85,14 @@ impl<C: Caller> Jobs<C> {
                 }
                 job.has_lapsed |= refusal.cause == pool::Cause::OutOfTime;
                 let ending = match refusal.cause {
-                    // Another prover has accepted this witness.
-                    pool::Cause::BadWitness if job.promise != Promise::None => Ending::Setback,
+                    // Another prover has accepted this witness, unless a stolen gateway key reserved it.
+                    pool::Cause::BadWitness if job.is_promised() => {
+                        job.refusals = job.refusals.saturating_add((job.client == ADOPTED).into());
+                        match job.refusals < REFUSALS_OF_ADOPTED {
+                            true => Ending::Setback,
+                            false => ending_for(refusal),
+                        }
+                    }
                     pool::Cause::BadWitness => {
                         self.junk.found(out.now, job.client);
                         ending_for(refusal)
@@ -174,7 +181,12 @@ impl<C: Caller> Jobs<C> {
                     *vetting = Vetting::Over;
                 }
             }
-            Ok(_) => return self.end(chain, out, id, Ending::Decided),
+            Ok(answer) => {
+                if matches!(answer, Answer::Outcome(Outcome::Never { .. })) {
+                    self.release(chain, out, id);
+                }
+                return self.end(chain, out, id, Ending::Decided);
+            }
         }
         self.marked.push_back(id);
     }
@@ -275,6 +287,13 @@ impl<C: Caller> Jobs<C> {
                 self.table[id].set_order(Order::NotYet);
                 Ok(())
             }
+            // The job waits, or has a newer proof made.
+            Rejection::Reserved => {
+                job.set_order(Order::NotYet);
+                self.marked
+                    .extend(self.table.rivals(&self.table[id].slot()));
+                Ok(())
+            }
             Rejection::StaleAccount => Err(Ending::Setback),
             Rejection::RevokedGateway if !chain.refuses(&self.key) => Ok(()),
             Rejection::RevokedGateway => {
@@ -295,6 +314,7 @@ impl<C: Caller> Jobs<C> {
             }
             Rejection::NoteSpent | Rejection::PastDeadline => {
                 self.suspects.rejected(out.now, job.slot().0, why);
+                self.release(chain, out, id);
                 Err(Ending::Decided)
             }
             Rejection::Frozen | Rejection::OverCeiling | Rejection::NoPermit => {

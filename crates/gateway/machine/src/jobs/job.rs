@@ -6,7 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tally_pool_link::Maker;
 use tally_proof::Proved;
-use tally_protocol::Reference;
+use tally_protocol::{Reference, Reservation};
 use tally_timing::PROOF;
 
 use super::Unverified;
@@ -81,11 +81,25 @@ impl Stage {
     }
 }
 
-/// Whether a phone may have left the job to the gateways.
+/// Whether this gateway must see the job through, since its phone may have left.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Promise {
     None,
-    Asked,
+    /// This run keeps its reservation. Times are on the chain clock.
+    Kept {
+        until: u64,
+        /// The first end of a reservation that is built on it, if that is sooner.
+        needed_by: Option<u64>,
+    },
+    /// From the journal of release 0.6.0, and not reserved yet.
+    Inherited,
+}
+
+impl Promise {
+    pub fn kept(until: u64, needed_by: u64) -> Self {
+        let needed_by = (needed_by < until).then_some(needed_by);
+        Self::Kept { until, needed_by }
+    }
 }
 
 /// Whether a replica has said that a job's notes are unspent.
@@ -210,6 +224,10 @@ pub(crate) struct Job<C> {
     pub stage: Stage,
     pub account: Account,
     pub promise: Promise,
+    /// When the last order about it was made: for its reservation, or to contest a rival's.
+    pub ordered_at: Option<Instant>,
+    /// Its sender heard that it is queued, when only its reservation was missing.
+    pub owes_accepted: bool,
     /// What its children stand on.
     pub footing: Footing,
     /// A kernel or a proof has shown that the owner signed it.
@@ -225,15 +243,17 @@ pub(crate) struct Job<C> {
     /// The pool has dropped it for want of time.
     pub has_lapsed: bool,
     pub attempts: u8,
+    /// How often the pool has refused its witness since it was promised.
+    pub refusals: u8,
     pub waiters: SmallVec<[Waiter<C>; 1]>,
     pub client: Client,
     pub arrived: Instant,
+    /// The newest block that the gateway or its first caller had then.
+    pub came_at: u64,
     /// Its place in the pool's queue: when it came to the first gateway that held it.
     pub queued_since: Instant,
     /// A payment is built on this claim, and this is the payment's place.
     pub lifted_to: Option<Instant>,
-    /// On the chain clock, the first end of a promised job that is built on it.
-    pub needed_by: Option<u64>,
     pub patience_ends: Instant,
     pub bytes: usize,
     pub charged: Option<Allowance>,
@@ -245,6 +265,7 @@ impl<C> Job<C> {
         source: Source,
         client: Client,
         [arrived, patience_ends]: [Instant; 2],
+        came_at: u64,
     ) -> Self {
         let witness_bytes = match &source {
             Source::Witness(witness) => witness.sealed.len(),
@@ -265,12 +286,15 @@ impl<C> Job<C> {
             was_stopped: false,
             has_lapsed: false,
             attempts: 0,
+            refusals: 0,
             waiters: SmallVec::new(),
             client,
             arrived,
             queued_since: arrived,
             lifted_to: None,
-            needed_by: None,
+            came_at,
+            ordered_at: None,
+            owes_accepted: false,
             promise: Promise::None,
             patience_ends,
         }
@@ -455,9 +479,21 @@ impl<C> Job<C> {
         to_deadline.min(self.patience_ends.duration_since(now))
     }
 
-    /// A job whose time is over needs nothing.
-    pub fn needed_by(&self, chain: &Chain) -> Option<u64> {
-        self.needed_by.filter(|it| *it > chain.tip().clock_ms)
+    /// The same moment, on the chain clock.
+    pub fn ends_at(&self, chain: &Chain, now: Instant) -> u64 {
+        let patience_ms = (self.patience_ends - now).as_millis() as u64;
+        (self.intent.deadline).min(chain.clock_ms(now).saturating_add(patience_ms))
+    }
+
+    pub fn needed_by(&self) -> Option<u64> {
+        match self.promise {
+            Promise::Kept { needed_by, .. } => needed_by,
+            _ => None,
+        }
+    }
+
+    pub fn came_after(&self, reservation: &Reservation) -> bool {
+        self.came_at >= reservation.granted_at
     }
 
     pub fn has_sender(&self) -> bool {

@@ -1,4 +1,5 @@
-//! "Accepted" is a promise that a job goes on without its phone, and without any gateway.
+//! "Accepted" is a promise that a job goes on without its phone, and without any gateway. So it is said
+//! only once a block has reserved the job's nonce, and never of a job whose time may run out in the pool.
 
 use std::time::{Duration, Instant};
 
@@ -6,33 +7,35 @@ use tally_api::{
     Cause, Refusal, ReplyBody,
     pb::{self, outcome_response::Outcome},
 };
-use tally_pool_link::{Command, TAKEN_ALONG, longest_promise};
-use tally_timing::{HICCUP, RETRY_PAUSE};
+use tally_pool_link::{STALE_BLOCKS, TAKEN_ALONG, longest_promise};
+use tally_protocol::{MAX_RESERVATIONS_OF_ACCOUNT, Reserve};
+use tally_timing::RETRY_PAUSE;
 
 use super::{
-    JobId, Jobs,
-    job::{Account, Job},
-    look_up, pool_id, refuse,
-    rules::{less_margin, time_for_pool},
-    table::Rivals,
+    Blocks, JobId, Jobs,
+    job::{Account, Job, Lineage, Promise, Waiter},
+    look_up, refuse,
 };
 use crate::{
     Caller,
     chain::Chain,
-    limits::TICK,
+    fitness::PoolReach,
+    limits::{ACCEPT_AFTER, ORDER_AGAIN, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
 };
 
-/// What keeps a gateway from saying "accepted" of any job. The first that applies is named.
+/// What keeps a gateway from asking for any reservation. The first that applies is named.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
     #[error("no blocks are coming")]
     NoBlocks,
     #[error("its proved transactions queue for the log")]
     LogQueue,
-    #[error("the leader takes no reservations")]
+    #[error("the leader takes no reservations, as before `tally upgrade --finish`")]
     NoCredit,
+    #[error("no majority of the replicas stores its jobs in time")]
+    NotStored,
 }
 
 impl<C: Caller> Jobs<C> {
@@ -40,7 +43,8 @@ impl<C: Caller> Jobs<C> {
         let obstacles = [
             (!chain.is_moving(now, &self.keyring), Obstacle::NoBlocks),
             (self.log_queue.stands(now), Obstacle::LogQueue),
-            (true, Obstacle::NoCredit),
+            (!self.orders.has_credit(), Obstacle::NoCredit),
+            (!self.orders.has_room(), Obstacle::NotStored),
         ];
         (obstacles.into_iter()).find_map(|(applies, why)| applies.then_some(why))
     }
@@ -57,50 +61,76 @@ impl<C: Caller> Jobs<C> {
 
     /// Answers the callers who are not to wait for the receipt, as far as they can be.
     pub(super) fn accept(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
-        let (now, Some(job)) = (out.now, self.table.get_mut(id)) else {
+        let (now, Some(job)) = (out.now, self.table.get(id)) else {
             return;
         };
+        let is_far_back = job.ready_at() > Some(now + ACCEPT_AFTER);
+        let (wait, owes_accepted) = (job.wait_for_proof(now), job.owes_accepted);
+        // A sender that hears nothing tries a second gateway by itself.
+        let may_be_cut_off = self.blocks == Blocks::MaybeCutOff;
+        let has_waited = |it: &Waiter<C>| it.until.is_some_and(|at| at <= now + TICK);
+        let is_due = |it: &Waiter<C>| match it.is_sender {
+            true => !may_be_cut_off && (has_waited(it) || (is_far_back && it.until.is_some())),
+            false => has_waited(it) || owes_accepted,
+        };
+        // The answer carries the tip, which is old when this gateway has just woken from a pause.
+        let is_wanted = job.waiters.iter().any(is_due) || job.promise == Promise::Inherited;
+        if !is_wanted || !chain.is_newest_known(now) {
+            return;
+        }
+        // With no row it may have committed unseen. In an outage its sender still hears that it is queued.
+        let is_undecided = job.account == Account::Extended || chain.is_undecided(&job.intent);
+        let is_open =
+            is_undecided || (job.account == Account::Awaited && out.watches.are_late(now));
+        // The kernel's checks come first, so that a phone which leaves misses no refusal.
+        let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
+        let is_checked =
+            is_owners && is_undecided && job.footing.is_sure && !self.is_contested(chain, job);
+        let is_wait_known = job.is_promised() || !job.may_be_quoted_soon(now);
+        let is_in_time = is_wait_known && job.footing.is_in_time && self.is_in_time(chain, now, id);
+        let is_reserved = is_reserved(chain, now, job);
+        // A claim may have to yield to a payment, so it is reserved only with one that is built on it.
+        let is_lone_claim = job.intent.is_claim && !is_reserved;
+        // The kernel does not check the era that an approval names.
+        let has_known_era =
+            job.intent.newest_era <= Some(self.keyring.era_of(chain.tip().next_position()));
+        let is_sure = is_checked && is_in_time && has_known_era && !is_lone_claim;
+        let obstacle = self.obstacle(chain, now);
+        let is_accepted = is_sure && is_reserved && obstacle != Some(Obstacle::NoBlocks);
+        let may_ask = is_sure && !is_reserved && obstacle.is_none() && self.may_reserve(chain, id);
+
+        // Silence would have its sender copy it to gateways that can do no more. But one that is only held up
+        // on its way has no wait to tell of, and another gateway may do better.
+        let is_queued = job.ready_at().is_some();
+        let is_refused = is_checked && !may_ask && obstacle != Some(Obstacle::NoBlocks);
+        let has_lost = is_open && self.has_reserved_rival(chain, job);
+        let must_stay = !is_accepted
+            && ((is_queued && (is_refused || has_lost || (is_owners && is_lone_claim)))
+                || (has_lost && job.is_waiting())
+                || (is_checked && obstacle == Some(Obstacle::LogQueue))
+                || (is_owners && self.blocks == Blocks::Outage)
+                || self.pool_reach == PoolReach::LostByAll);
+        if may_ask {
+            self.reserve(chain, now, id);
+        }
+        let job = &mut self.table[id];
         for waiter in std::mem::take(&mut job.waiters) {
-            let is_due = waiter.until.is_some_and(|at| at <= now + TICK);
-            if is_due && !waiter.is_sender {
+            let proves_sooner = waiter.own_proof.is_some_and(|own| own < wait);
+            let stays = must_stay || proves_sooner || (may_ask && has_waited(&waiter));
+            if !is_due(&waiter) {
+                job.waiters.push(waiter);
+            } else if waiter.is_sender && is_open && stays {
+                job.owes_accepted = is_sure && !proves_sooner;
+                refuse(chain, out, waiter.asker, still_queued(wait));
+            } else if is_accepted {
+                job.owes_accepted = false;
+                tell_accepted(chain, out, job, waiter.asker);
+            } else if !waiter.is_sender && has_waited(&waiter) {
                 look_up(chain, out, waiter.asker, &job.intent);
-            } else if is_due && job.ready_at().is_some() {
-                refuse(
-                    chain,
-                    out,
-                    waiter.asker,
-                    still_queued(job.wait_for_proof(now)),
-                );
             } else {
                 job.waiters.push(waiter);
             }
         }
-    }
-
-    /// Only one job of a nonce commits. One that is still being checked may be the owner's too.
-    pub(super) fn is_contested(&self, job: &Job<C>) -> bool {
-        self.table.at(&job.slot()).any(|(_, it)| {
-            it.intent.id() != job.intent.id()
-                && (it.is_owners || !it.is_waiting())
-                && !it.may_yield()
-        })
-    }
-
-    pub(super) fn mark_rivals(&mut self, id: JobId) {
-        let rivals = self.table.rivals(&self.table[id].slot());
-        self.marked.extend(rivals.iter().filter(|it| **it != id));
-    }
-
-    /// The job, and then its ancestors in the table.
-    pub(super) fn line(&self, id: JobId) -> impl Iterator<Item = JobId> {
-        std::iter::successors(Some(id), |id| self.best_parent(*id))
-    }
-
-    fn best_parent(&self, id: JobId) -> Option<JobId> {
-        let parents = self.table.parents(&self.table[id].intent);
-        let with_witness = parents.filter(|(_, it)| it.witness().is_some());
-        let best = with_witness.max_by_key(|(_, it)| it.is_owners);
-        best.map(|(id, _)| id)
     }
 
     /// Whether its own proof and its ancestors' should come well within its time.
@@ -116,45 +146,74 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub(super) fn tell_of_promise(&self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
-        let (job, margin) = (&self.table[id], self.margin.extra());
-        let needed_in = job.needed_by(chain).map(|it| chain.time_until(out.now, it));
-        out.commands.push(Command::Promise {
-            job: pool_id(id),
-            time_left: time_for_pool(chain, out.now, job, margin),
-            needed_in: needed_in.map(|it| less_margin(it, margin)),
-        });
+    /// The job, and then its ancestors in the table.
+    fn line(&self, id: JobId) -> impl Iterator<Item = JobId> {
+        std::iter::successors(Some(id), |id| {
+            let parents = self.table.parents(&self.table[*id].intent);
+            let with_witness = parents.filter(|(_, it)| it.witness().is_some());
+            let best = with_witness.max_by_key(|(_, it)| it.is_owners);
+            best.map(|(id, _)| id)
+        })
     }
 
-    /// A promised job needs its ancestors' proofs in its own time. No copy or journal says so, and a
-    /// dispatcher sees it only in a chain that came to it whole and was checked in order.
-    pub(super) fn hurry_parents(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
-        let (now, job) = (out.now, &self.table[id]);
-        let own = job.is_promised().then(|| end_of(chain, now, job));
-        let Some(need) = own.into_iter().chain(job.needed_by(chain)).min() else {
-            return;
-        };
-        let parents = self.table.parents(&job.intent);
-        let later = parents.filter(|(_, it)| it.needed_by(chain).is_none_or(|it| need < it));
-        for parent in Rivals::from_iter(later.map(|it| it.0)) {
-            let job = &mut self.table[parent];
-            job.needed_by = Some(need);
-            if need < end_of(chain, now, job) {
-                self.marked.push_back(parent);
-                if job.is_promised() && job.is_pooled() {
-                    self.tell_of_promise(chain, out, parent);
-                }
-            }
+    /// Whether the ledger has no standing reason to refuse its reservation.
+    fn may_reserve(&self, chain: &Chain, id: JobId) -> bool {
+        let (account, nonce) = self.table[id].slot();
+        let depth = (chain.accounts.get(&account)).map_or(u64::MAX, |it| nonce - it.nonce);
+        let rulebooks = &chain.requirements.former_rulebooks;
+        let rulebook_since = rulebooks.last().map_or(0, |(_, since)| *since);
+        let is_checked_by_it = |it: &Job<C>| checked_at(it) >= rulebook_since;
+        depth <= MAX_RESERVATIONS_OF_ACCOUNT as u64
+            && !chain.accounts.is_contested(&account)
+            && (self.line(id).map(|it| &self.table[it]))
+                .all(|it| is_checked_by_it(it) || chain.accounts.reserves(&it.intent).is_some())
+    }
+
+    /// It cannot commit without its ancestors, so they are reserved with it.
+    fn reserve(&mut self, chain: &Chain, now: Instant, id: JobId) {
+        let line = self.line(id).filter(|it| {
+            let job = &self.table[*it];
+            let is_due = job.ordered_at.is_none_or(|at| now >= at + ORDER_AGAIN);
+            is_due && job.is_owners && !is_reserved(chain, now, job)
+        });
+        for id in Vec::from_iter(line).into_iter().rev() {
+            let job = &mut self.table[id];
+            job.ordered_at = Some(now);
+            let (intent, witness) = (&job.intent, job.witness().expect("the line has no others"));
+            let waited_ms = millis(now - job.queued_since).into();
+            let reserve = Reserve {
+                account: intent.account(),
+                nonce: intent.nonce(),
+                intent: intent.id(),
+                old: Reserve::half(&intent.old_commitment),
+                new: Reserve::half(&intent.new_commitment),
+                until: job.ends_at(chain, now),
+                order_by: 0,
+                asked_at: chain.clock_ms(now).saturating_sub(waited_ms),
+                checked_at: checked_at(job),
+            };
+            let stored = pb::StoredJob {
+                intent: intent.bytes().clone(),
+                sealed_witness: witness.sealed.clone(),
+                anchor_height: witness.anchor_height,
+            };
+            self.orders.reserve(reserve, stored);
+            let waits = job.waiters.iter().filter(|it| it.is_sender);
+            let ends = waits.filter_map(|it| it.until).filter(|at| *at > now + TICK);
+            (self.short_waits).extend(ends.map(|at| std::cmp::Reverse((at, id))));
         }
     }
 }
 
-/// When its time is over, on the chain clock. It is rounded down, so that a chain of jobs with about
-/// the same end is not gone through again for each.
-fn end_of<C>(chain: &Chain, now: Instant, job: &Job<C>) -> u64 {
-    let beyond_patience = chain.time_until(now, job.intent.deadline) - job.time_left(chain, now);
-    let end = job.intent.deadline - beyond_patience.as_millis() as u64;
-    end - end % HICCUP.as_millis() as u64
+/// For as long as its callers want it, or all but a moment.
+fn is_reserved<C>(chain: &Chain, now: Instant, job: &Job<C>) -> bool {
+    let least = (job.ends_at(chain, now)).saturating_sub(millis(ACCEPT_AFTER).into());
+    (chain.accounts.reserves(&job.intent)).is_some_and(|it| it.until >= least)
+}
+
+/// The oldest block whose rules the pool may have checked it by.
+fn checked_at<C>(job: &Job<C>) -> u64 {
+    job.came_at.saturating_sub(STALE_BLOCKS)
 }
 
 /// The job keeps its place, since the pool may grow. Its caller learns the wait, and stays or proves.

@@ -3,6 +3,7 @@
 //! An account has one job here at a time, so accounts share the credit by bytes. That alone would let a
 //! payroll take all of a block's credit as the block opens, and the payments that are proved a moment
 //! later would miss it. So a large job also waits until it fits beside them. See `journal/payrolls.md`.
+//! A promised job goes before all those, since nobody is there to send it again.
 
 use std::{collections::VecDeque, time::Instant};
 
@@ -14,6 +15,7 @@ use crate::limits::{LARGE_JOB_BYTES, LONGEST_LARGE_WAIT};
 /// Each job comes with its size. Some have ended since.
 #[derive(Default)]
 pub(super) struct ToSend {
+    promised: VecDeque<(JobId, usize)>,
     turns: Turns<(JobId, usize)>,
     /// Large jobs whose turn has come.
     large: VecDeque<(JobId, usize)>,
@@ -24,7 +26,7 @@ pub(super) struct ToSend {
 
 impl ToSend {
     pub fn len(&self) -> usize {
-        self.turns.len() + self.large.len()
+        self.promised.len() + self.turns.len() + self.large.len()
     }
 
     pub fn bytes(&self) -> usize {
@@ -40,8 +42,16 @@ impl ToSend {
         (self.turns).push(&mut LastTurn::default(), bytes, (id, bytes));
     }
 
+    pub fn push_promised(&mut self, id: JobId, bytes: usize) {
+        self.bytes += bytes;
+        self.promised.push_back((id, bytes));
+    }
+
     /// `spare` is the credit that no small job is expected to need.
     pub fn peek(&mut self, now: Instant, spare: usize) -> Option<JobId> {
+        if let Some((id, _)) = self.promised.front() {
+            return Some(*id);
+        }
         while (self.turns.peek()).is_some_and(|(_, bytes)| bytes > LARGE_JOB_BYTES) {
             self.large.extend(self.turns.pop());
         }
@@ -52,6 +62,10 @@ impl ToSend {
 
     /// Takes out the job that [`Self::peek`] has just named.
     pub fn pop(&mut self, now: Instant, id: JobId) {
+        if let Some((_, bytes)) = self.promised.pop_front() {
+            self.bytes -= bytes;
+            return;
+        }
         let large = self.large.pop_front_if(|(first, _)| *first == id);
         if large.is_some() {
             self.large_is_due = Some(now + LONGEST_LARGE_WAIT);
@@ -66,6 +80,7 @@ impl ToSend {
             is_kept
         };
         self.turns.retain(&mut keep);
+        self.promised.retain(|it| keep(*it));
         self.large.retain(|it| keep(*it));
     }
 }

@@ -1,0 +1,119 @@
+//! Only one job of a nonce commits, and a reservation says which.
+//!
+//! Its rivals leave the pool and wait, in case it ends. The one exception is a cancel, a change of keys or
+//! a veto that came after the grant. The ledger tells "after" by the proof's reference, so no earlier one
+//! may reach the log with a later proof.
+
+use tally_api::{Cause, Refusal};
+use tally_protocol::{Order as LedgerOrder, Rejection, Reservation, Reserve};
+
+use super::{
+    Ending, JobId, Jobs,
+    job::{Footing, Job, Lineage, Order, Stage},
+};
+use crate::{
+    Caller,
+    chain::Chain,
+    limits::{ACCEPT_AFTER, ORDER_AGAIN},
+    offers::millis,
+    outbox::Outbox,
+};
+
+impl<C: Caller> Jobs<C> {
+    pub(super) fn has_reserved_rival(&self, chain: &Chain, job: &Job<C>) -> bool {
+        (chain.accounts.reservation(&job.slot())).is_some_and(|it| it.intent != job.intent.id())
+    }
+
+    /// Whether another intent may take its nonce. One that is still being checked may be the owner's too.
+    pub(super) fn is_contested(&self, chain: &Chain, job: &Job<C>) -> bool {
+        let may_win = |it: &Job<C>| {
+            it.intent.id() != job.intent.id()
+                && (it.is_owners || !it.is_waiting())
+                && (!it.may_yield() || it.intent.may_pass_reservation())
+                && !is_held_back(chain, it)
+        };
+        self.has_reserved_rival(chain, job) || self.table.at(&job.slot()).any(|it| may_win(it.1))
+    }
+
+    pub(super) fn mark_rivals(&mut self, id: JobId) {
+        let rivals = self.table.rivals(&self.table[id].slot());
+        self.marked.extend(rivals.iter().filter(|it| **it != id));
+    }
+
+    /// Nothing is spent on it but the kernel's check, by which an owner contests a stolen key's chain.
+    pub(super) fn hold_back(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        id: JobId,
+    ) -> Result<(), Ending> {
+        let (now, job) = (out.now, &mut self.table[id]);
+        let is_later = reserved_rival(chain, job).is_some_and(|it| job.came_after(it));
+        let contests = is_later && !chain.accounts.is_contested(&job.slot().0);
+        if contests && job.is_owners && job.ordered_at.is_none_or(|at| now >= at + ORDER_AGAIN) {
+            job.ordered_at = Some(now);
+            let account = job.intent.account();
+            self.orders.push(LedgerOrder::Contest { account });
+        }
+        let needs_check = contests && !job.is_owners;
+        match job.stage {
+            Stage::Waiting { .. } if needs_check => self.start(chain, out, id, true)?,
+            // The pool would give it the reserved job's turn.
+            Stage::Pooled { is_held, .. } if !(is_held && needs_check) => {
+                self.start_again(out, id, None);
+                return Ok(());
+            }
+            _ if job.order() == Order::Queued => {
+                job.set_order(Order::NotYet);
+                self.mark_rivals(id);
+            }
+            _ => {}
+        }
+        self.set_footing(chain, now, id, Footing::NONE);
+        self.accept(chain, out, id);
+        Ok(())
+    }
+
+    /// Whether it may go into a batch, as far as reservations go.
+    pub(super) fn has_seen_its_reference(&self, chain: &Chain, job: &Job<C>) -> bool {
+        !job.intent.may_pass_reservation()
+            || job.reference().map(|it| it.height) <= Some(chain.height())
+    }
+}
+
+/// Another intent's, which builds on the same state.
+fn reserved_rival<'a, C>(chain: &'a Chain, job: &Job<C>) -> Option<&'a Reservation> {
+    chain.accounts.reservation(&job.slot()).filter(|it| {
+        it.intent != job.intent.id() && it.old == Reserve::half(&job.intent.old_commitment)
+    })
+}
+
+pub(super) fn is_held_back<C>(chain: &Chain, job: &Job<C>) -> bool {
+    reserved_rival(chain, job)
+        .is_some_and(|it| !(job.came_after(it) && job.intent.may_pass_reservation()))
+}
+
+/// Why a job that may pass a reservation needs a newer proof to do so, if it does.
+pub(super) fn predates_reservation<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
+    let (reservation, reference) = reserved_rival(chain, job).zip(job.reference())?;
+    (reference.height < reservation.granted_at && !job.is_sent() && !is_held_back(chain, job))
+        .then(|| Refusal::new(Cause::StaleReference, Rejection::Reserved))
+}
+
+/// What a job stands on if its parent is reserved, whichever gateway has that.
+pub(super) fn reserved_parent<C>(
+    chain: &Chain,
+    now: std::time::Instant,
+    job: &Job<C>,
+) -> Option<Footing> {
+    let (account, nonce) = job.slot();
+    let parent = chain.accounts.reservation(&(account, nonce - 1))?;
+    let own_end = (job.ends_at(chain, now)).saturating_add(millis(ACCEPT_AFTER).into());
+    (parent.new == Reserve::half(&job.intent.old_commitment)).then_some(Footing {
+        lineage: Lineage::Owners,
+        is_moving: false,
+        is_sure: true,
+        // Its keeper has found only that it fits its own time.
+        is_in_time: parent.until <= own_end,
+    })
+}
