@@ -8,8 +8,8 @@ use tally_api::{
     pb::{self, outcome_response::Outcome},
 };
 use tally_protocol::{
-    AccountReservations, CheckedHeader, DecodeError, Hash, HeaderChecker, IntentId, NotePath, Output, PartialTree,
-    PublicKey, Receipt, Rejection, Requirements, Tag, decode, encode,
+    AccountReservations, CheckedHeader, DecodeError, Hash, HeaderChecker, IntentId, NotePath,
+    Output, PartialTree, PublicKey, Receipt, Rejection, Requirements, Tag, decode, encode,
 };
 
 use crate::{accounts::AccountKey, jobs::Job};

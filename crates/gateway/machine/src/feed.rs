@@ -6,6 +6,7 @@
 use std::time::Instant;
 
 use tally_api::pb::Opening;
+use tally_protocol::Run;
 
 use crate::{
     Caller, Output, StreamId,
@@ -43,11 +44,12 @@ pub(crate) struct Feed {
     last_outage: Instant,
     /// This gateway's, which spreads the feeds.
     index: usize,
+    run: Run,
     leader: Option<usize>,
 }
 
 impl Feed {
-    pub fn new(now: Instant, index: u32) -> Self {
+    pub fn new(now: Instant, index: u32, run: Run) -> Self {
         Self {
             open: None,
             last_level: now,
@@ -58,12 +60,13 @@ impl Feed {
             last_even: now,
             last_outage: now,
             index: index as usize,
+            run,
             leader: None,
         }
     }
 
     pub fn forget<C>(&mut self, out: &mut Outbox<C>) {
-        *self = Self::new(out.now, self.index as u32);
+        *self = Self::new(out.now, self.index as u32, self.run);
         out.watches.close(out.now);
     }
 
@@ -162,6 +165,7 @@ impl Feed {
             Opening {
                 from_height: height.map(|height| height + 1),
                 release: tally_protocol::RELEASE.into(),
+                run: self.run,
                 ..Opening::default()
             },
         );

@@ -105,6 +105,23 @@ pub const OUTCOMES_WHILE_CLEARING: usize = 16;
 
 // Promises.
 
+/// Jobs are gathered for this long, since each bundle costs every replica a sync.
+pub const BUNDLE_SPACING: Duration = part(TICK, 1, 4);
+pub const BUNDLE_BYTES: usize = 1 << 20;
+/// Jobs whose reservations have not been ordered yet: half a second of the most that the ledger grants.
+pub const UNORDERED_BYTES: usize = 32 << 20;
+/// The replicas keep a job for this long with no reservation. It outlasts an election and a full link.
+pub const ORDER_WITHIN: Duration = part(RESTART, 3, 1);
+/// An order that no block shows by then is made again. Blocks may be a second apart.
+pub const ORDER_AGAIN: Duration = part(STALL, 3, 2);
+/// All gateways together adopt so many in a block, and each asks again after this long.
+pub const ADOPTED_AT_ONCE: usize = 16 << 10;
+pub const ADOPTION_PERIOD: Duration = part(TICK, 2, 1);
+/// About what one answer of a replica holds.
+pub const FETCHED_AT_ONCE: usize = 1024;
+pub const DEBT_REVIEW_PERIOD: Duration = part(STALL, 1, 2);
+/// A fetched job is given up once the pool has refused its witness so often, which takes half a minute.
+pub const REFUSALS_OF_ADOPTED: u8 = 60;
 /// A gateway that could not say "accepted" for this long raises an alarm.
 pub const LONGEST_OBSTACLE: Duration = part(RESTART, 9, 1);
 

@@ -22,7 +22,7 @@ pub struct Config {
     pub credential: Credential,
     /// How many verifications may run at once.
     pub cores: usize,
-    /// A random number, by which reservations name this process as their keeper.
+    /// A random number other than 0, by which reservations name this process as their keeper.
     pub run: u64,
     /// The replicas in its own zone.
     pub near_replicas: Vec<usize>,
@@ -147,6 +147,18 @@ pub enum Output<C> {
     },
     /// On the stream of offers that was opened last.
     Offer(pb::Offered),
+    /// Answer once for each of the replicas with `handle_jobs_stored`.
+    PutJobs {
+        serial: u64,
+        replicas: Vec<usize>,
+        bundle: pb::JobBundle,
+    },
+    /// Answer with `handle_jobs_found`.
+    GetJobs {
+        serial: u64,
+        replica: usize,
+        ids: pb::JobIds,
+    },
 }
 
 /// For status and metrics.
@@ -169,6 +181,12 @@ pub struct Figures {
     pub shared_delay: Duration,
     /// Why nobody is told "accepted", and for how long nobody could be.
     pub obstacle: Option<(Obstacle, Duration)>,
+    /// Reservations that it keeps, and has no job for.
+    pub debts: usize,
+    /// Jobs from a journal of release 0.6.0 have neither ended nor been reserved.
+    pub has_inherited_jobs: bool,
+    /// The register shuts that release out.
+    pub is_upgraded: bool,
     pub listeners: usize,
     pub reads: usize,
     /// Those that it watches.

@@ -17,13 +17,15 @@ use tally_pool_link::{Command, Event};
 use tally_proof::Verifier;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, watch},
-    task::{spawn_blocking, yield_now},
+    task::{JoinSet, spawn_blocking, yield_now},
     time::sleep_until,
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     door::Wallet,
+    inherited::{Journal, call_rosters},
+    job_stores::JobStores,
     metrics::{Metrics, show_figures},
     mirrors::Mirrors,
     streams::{FeedAlarm, Streams},
@@ -46,6 +48,9 @@ pub(crate) enum Input {
     Slice(StreamId, Box<Slice>, OwnedSemaphorePermit),
     FeedBytes(StreamId),
     Grant(StreamId, pb::Grant),
+    JobsStored(u64, bool),
+    JobsFound(u64, Option<pb::FoundJobs>),
+    OlderPromises(bool),
     StreamEnded(StreamId, Option<u32>),
 }
 
@@ -61,6 +66,8 @@ pub(crate) struct Driver {
     /// The table bounds it.
     pool: mpsc::UnboundedSender<Vec<Command>>,
     streams: Streams,
+    job_stores: JobStores,
+    _upgrade: JoinSet<()>,
     mirrors: Mirrors,
     tls: Tls,
     probes: Vec<Link>,
@@ -80,7 +87,7 @@ impl Driver {
             keyring: folder.keyring().clone(),
             key: folder.signing_key()?,
             credential: folder.credential()?,
-            run: rand::random(),
+            run: rand::random_range(1..=u64::MAX),
             near_replicas: (folder.config.replicas.iter().enumerate())
                 .filter(|(_, address)| folder.config.zone_of(address) == folder.config.zone)
                 .map(|(index, _)| index)
@@ -89,11 +96,18 @@ impl Driver {
         };
         let mut machine = Gateway::new(Instant::now(), config);
         machine.allow_work(WORK_PER_ROUND);
+        let journal = Journal::of(folder);
+        machine.inherit(journal.read()?);
+        machine.handle_older_promises(true);
         let (figures, watched) = watch::channel(machine.figures(Instant::now()));
         let (inbox, inputs) = mpsc::unbounded_channel();
         let links = || folder.tls.replica_links(&folder.replica_places());
         let pool_inbox = inbox.clone();
         let streams = Streams::new(folder, inbox.clone())?;
+        let job_stores = JobStores::new(folder, inbox.clone())?;
+        let mut upgrade = JoinSet::new();
+        upgrade.spawn(journal.empty_when_done(watched.clone()));
+        upgrade.spawn(call_rosters(folder, watched.clone(), inbox.clone())?);
         let home = threads::home();
         let _links_at_home = home.enter();
         let link = PoolLink::spawn(folder, move |events| {
@@ -112,6 +126,8 @@ impl Driver {
             verifier: Arc::new(Verifier::new(folder.genesis().clone())),
             pool,
             streams,
+            job_stores,
+            _upgrade: upgrade,
             mirrors: Mirrors::new(folder),
             tls: folder.tls.clone(),
             probes: links()?,
@@ -230,6 +246,9 @@ impl Driver {
                 self.streams.copies.send_to(grant.copy_to);
                 machine.handle_grant(now, stream, &grant);
             }
+            Input::JobsStored(serial, is_stored) => machine.handle_jobs_stored(serial, is_stored),
+            Input::JobsFound(serial, found) => machine.handle_jobs_found(now, serial, found),
+            Input::OlderPromises(may_have_some) => machine.handle_older_promises(may_have_some),
             Input::StreamEnded(stream, leader) => machine.handle_stream_ended(now, stream, leader),
         }
     }
@@ -303,6 +322,19 @@ impl Driver {
             Output::Interest(interest) => self.streams.tell(interest),
             Output::OpenOffers { stream, replica } => self.streams.open_offers(stream, replica),
             Output::Offer(offered) => self.streams.offer(offered),
+            Output::PutJobs {
+                serial,
+                replicas,
+                bundle,
+            } => {
+                (replicas.into_iter())
+                    .for_each(|it| self.job_stores.put(serial, it, bundle.clone()));
+            }
+            Output::GetJobs {
+                serial,
+                replica,
+                ids,
+            } => self.job_stores.get(serial, replica, ids),
         }
     }
 }

@@ -99,7 +99,9 @@ pub(crate) fn call_rosters(
                 };
                 let answer = timeout(SLOWEST_ANSWER, roster.exchange(entry)).await;
                 let answer = answer.ok().and_then(Result::ok);
-                known_since = answer.as_ref().map(|_| known_since.unwrap_or(Instant::now()));
+                known_since = answer
+                    .as_ref()
+                    .map(|_| known_since.unwrap_or(Instant::now()));
                 let has_spread = known_since.is_some_and(|it| it.elapsed() >= SPREADS_WITHIN);
                 let is_clear = answer.and_then(|it| {
                     let mut others = it.get_ref().entries.iter().filter(|it| it.gateway != index);

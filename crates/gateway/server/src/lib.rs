@@ -4,6 +4,8 @@
 mod copies;
 mod door;
 mod driver;
+mod inherited;
+mod job_stores;
 mod metrics;
 mod mirrors;
 mod streams;
@@ -146,6 +148,8 @@ fn node_status(figures: &Figures, is_retired: bool, feed_alarm: Option<String>) 
             "trouble_seconds": figures.trouble.map(|(_, lasted)| lasted.as_secs()),
             "stuck_seconds": figures.stuck_for.as_secs(),
             "jobs": figures.jobs,
+            "jobs_to_fetch": figures.debts,
+            "inherited_jobs": figures.has_inherited_jobs,
             "not_accepting_because": figures.obstacle.map(|(why, _)| why.to_string()),
             "shedding": figures.is_shedding,
             "listeners": figures.listeners,

@@ -88,7 +88,7 @@ pub(crate) fn show_figures(it: &Figures) {
     show("gateway_calls_waiting", "Calls in the lanes", waiting);
     show_total(
         "transactions_taken_up",
-        "Jobs taken up from a gateway that failed",
+        "Accepted jobs that it fetched from the replicas, or found in an older journal",
         it.taken_up,
     );
     show_total(

@@ -1,12 +1,12 @@
 //! A new rulebook may refuse a witness that the last one accepted, so it waits for the payments that
 //! gateways have promised. See `journal/bugs/caveat-6-new-tier-ends-an-accepted-payment.md`.
 
-use std::{collections::BTreeMap, pin::pin};
+use std::pin::pin;
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
-use tally_api::pb::{OpenPromises, PauseRequest, promises_client::PromisesClient};
-use tally_node::{Peer, Role};
+use futures::future::select_ok;
+use tally_api::pb::{PausePromisesRequest, reservations_client::ReservationsClient};
+use tally_node::Role;
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,56 +20,50 @@ impl Operator {
         order: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         self.check_tiers_can_change().await?;
-        let mut gateways = Vec::new();
-        for place in self.layout().of(Role::Gateway) {
+        ensure!(
+            self.snapshot().await?.register.allows_reservations(),
+            "gateways of 0.6.0 may have accepted payments that new tiers could end. \
+             Run `tally upgrade --finish` first, or add --now to go on regardless"
+        );
+        let mut replicas = Vec::new();
+        for place in self.layout().of(Role::Replica) {
             if let Some(address) = place.address() {
                 let channel = self.folder().tls.channel(place.node, &address)?;
-                gateways.push((place.node.index, PromisesClient::new(channel)));
+                replicas.push(ReservationsClient::new(channel));
             }
         }
-        let pause = async |(index, mut gateway): (u32, PromisesClient<_>)| {
-            let answer = timeout(SLOWEST_ANSWER, gateway.pause(PauseRequest {})).await;
-            Some((index, answer.ok()?.ok()?.into_inner()))
+        ensure!(
+            !replicas.is_empty(),
+            "this folder knows no replica's address"
+        );
+        // Only the leader answers, with the number of reservations that stand.
+        let pause = async || {
+            let calls = replicas.iter().cloned().map(|mut replica| {
+                Box::pin(async move { replica.pause_promises(PausePromisesRequest {}).await })
+            });
+            let (answer, _) = timeout(SLOWEST_ANSWER, select_ok(calls)).await.ok()?.ok()?;
+            Some(answer.into_inner().count)
         };
-        let pause_all = async || -> BTreeMap<u32, OpenPromises> {
-            let answers = join_all(gateways.iter().cloned().map(pause)).await;
-            answers.into_iter().flatten().collect()
-        };
-        let (mut on_waiting, mut busy_at, mut was_clear) =
-            (Some(on_waiting), Instant::now(), false);
+        let (mut on_waiting, mut heard_at) = (Some(on_waiting), Instant::now());
         loop {
-            let answers = pause_all().await;
-            let others = answers.values().flat_map(|it| &it.others);
-            let silent = others.copied().find(|it| !answers.contains_key(it));
-            let is_busy = answers.values().any(|it| it.has_any);
-            let is_clear = !is_busy && !answers.is_empty() && silent.is_none();
-            // A job may have passed from one gateway to another between their answers.
-            if is_clear && was_clear {
-                break;
+            match pause().await {
+                Some(0) => break,
+                Some(_) => {
+                    heard_at = Instant::now();
+                    on_waiting.take().into_iter().for_each(|it| it());
+                }
+                None => ensure!(
+                    heard_at.elapsed() < RESTART,
+                    "no leader answers, so payments that were accepted may still be under way"
+                ),
             }
-            was_clear = is_clear;
-            if is_busy {
-                busy_at = Instant::now();
-                on_waiting.take().into_iter().for_each(|it| it());
-            }
-            ensure!(
-                is_clear || busy_at.elapsed() < RESTART,
-                "{}, so payments that were accepted may still be under way, and new tiers could end them. \
-                 Start or upgrade it, or add --now to go on regardless",
-                silent.map_or("no gateway answers".to_owned(), |it| {
-                    format!("{} does not answer", Peer::gateway(it))
-                })
-            );
             sleep(HICCUP).await;
         }
         let mut order = pin!(order);
         loop {
             tokio::select! {
-                done = &mut order => {
-                    pause_all().await;
-                    return done;
-                }
-                _ = async { tokio::join!(pause_all(), sleep(5 * HICCUP)) } => {}
+                done = &mut order => return done,
+                _ = async { tokio::join!(pause(), sleep(5 * HICCUP)) } => {}
             }
         }
     }

@@ -8,8 +8,8 @@ use tally_protocol::RegisteredNode;
 
 use super::{Gateway, ITSELF};
 use crate::{
-    Block, Caller, FIRST_MIRROR, Probed, Slice, StreamId, accounts::key_of, chain::Chain, offers::Offers,
-    outbox::Purpose,
+    Block, Caller, FIRST_MIRROR, Probed, Slice, StreamId, accounts::key_of, chain::Chain,
+    offers::Offers, outbox::Purpose,
 };
 
 impl<C: Caller> Gateway<C> {

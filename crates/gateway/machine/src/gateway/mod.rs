@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tally_api::{Answer, Cause, Refusal, ReplyBody, Response, pb};
 use tally_pool_link::Event;
 use tally_proof::Batcher;
-use tally_protocol::{AccountId, Intent, Keyring, PublicKey};
+use tally_protocol::{AccountId, Intent, Keyring, PublicKey, Run};
 
 use self::intake::Intake;
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
-    jobs::{Blocks, Jobs},
+    jobs::{Blocks, Jobs, RESERVING_RELEASE},
     limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
     listeners::Listeners,
     offers::Offers,
@@ -36,6 +36,7 @@ pub struct Gateway<C> {
     /// The answer to `GetGenesis`, encoded once.
     genesis_reply: ReplyBody,
     key: PublicKey,
+    run: Run,
     batcher: Batcher,
     /// Absent until the first block. Without it no job moves.
     chain: Option<Chain>,
@@ -61,18 +62,20 @@ impl<C: Caller> Gateway<C> {
             key,
             credential,
             near_replicas,
+            run,
             ..
         } = config;
         let answer = Answer::Genesis(keyring.clone());
         Self {
             genesis_reply: Response::new(0, answer).into(),
             key: credential.key,
+            run,
             batcher: Batcher::new(&keyring, key, credential),
             chain: None,
             restored_ms: 0,
             is_asking_for_paths: false,
             replicas: Replicas::new(now, keyring.keys().index_limit(), near_replicas),
-            feed: Feed::new(now, index),
+            feed: Feed::new(now, index, run),
             offers: Offers::new(now),
             intake: Intake::new(),
             jobs,
@@ -172,7 +175,37 @@ impl<C: Caller> Gateway<C> {
                 self.jobs.admission.keeps_its_rate() && self.feed_lag().is_zero();
             let others = others.filter(|_| !(self.is_full(now) && carries_its_load));
             (self.fitness).hear_of_others(now, others, self.own_delay());
+            (self.fitness)
+                .hear_of_pool(now, (grant.gateways > 1).then_some(grant.others_reach_pool));
+            self.jobs.orders.set_credit(grant.promise_credit);
+            if self.fitness.unfit().is_none() && self.fitness.can_finish_jobs(now) {
+                self.jobs.adopt(now, grant);
+            }
         }
+    }
+
+    /// A replica has stored a bundle of jobs, or has not in time.
+    pub fn handle_jobs_stored(&mut self, serial: u64, is_stored: bool) {
+        self.jobs.orders.answered(serial, is_stored);
+    }
+
+    /// `found` is absent if the replica has not answered in time.
+    pub fn handle_jobs_found(&mut self, now: Instant, serial: u64, found: Option<pb::FoundJobs>) {
+        self.out.now = now;
+        if let Some(chain) = &self.chain {
+            self.jobs.fetched(chain, &mut self.out, serial, found);
+            self.jobs.advance(chain, &mut self.out);
+        }
+    }
+
+    /// Before any other input, give it the journal that release 0.6.0 has left, oldest segment first.
+    pub fn inherit(&mut self, journal: Vec<pb::JournalSegment>) {
+        self.jobs.inherited.segments = journal;
+    }
+
+    /// Whether another gateway may have promises of release 0.6.0 to keep.
+    pub fn handle_older_promises(&mut self, may_have_some: bool) {
+        self.jobs.inherited.others_have_some = may_have_some;
     }
 
     /// Part of a slice has arrived.
@@ -203,6 +236,11 @@ impl<C: Caller> Gateway<C> {
             self.offers.next_opening(),
             (self.offers.more_spare_at(self.out.now)).filter(|_| self.jobs.holds_large()),
             self.out.watches.next_interest(),
+            (self
+                .jobs
+                .orders
+                .next_bundle(self.out.lost_races.has_untold()))
+            .filter(|_| self.chain.is_some()),
         ];
         others
             .into_iter()
@@ -271,7 +309,9 @@ impl<C: Caller> Gateway<C> {
             || now > chain.tip_came + LONG_OUTAGE;
         if now <= chain.quiet_after(&self.keyring) {
             Blocks::Coming
-        } else if looks_cut_off && !self.fitness.reaches_most_dispatchers() {
+        } else if self.fitness.reaches_most_dispatchers() {
+            Blocks::Outage
+        } else if looks_cut_off {
             Blocks::MaybeCutOff
         } else {
             Blocks::Stopped
@@ -313,6 +353,10 @@ impl<C: Caller> Gateway<C> {
         if let Some(interest) = self.out.watches.poll(now) {
             return Some(Output::Interest(interest));
         }
+        if let Some(chain) = &self.chain {
+            self.jobs.fetch(chain, &mut self.out, &self.replicas);
+            (self.jobs.orders).send_bundle(chain, &mut self.out, &self.keyring);
+        }
         if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
             && let room = [room, self.offers.spare_room(now)]
             && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)
@@ -323,8 +367,10 @@ impl<C: Caller> Gateway<C> {
         // No other gateway should send its wallets to one that has no room.
         let has_room = self.fitness.unfit().is_none() && !self.is_full(now);
         let delay = has_room.then(|| self.own_delay());
-        if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
-            return Some(Output::Offer(offered));
+        let has_orders = self.jobs.orders.has_any();
+        if let Some(offered) = (self.offers).poll(now, self.fitness.pool_wait(), delay, has_orders)
+        {
+            return Some(Output::Offer(self.with_orders(now, offered)));
         }
         if !self.out.commands.is_empty() {
             return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
@@ -341,6 +387,19 @@ impl<C: Caller> Gateway<C> {
                 .map(Output::Verify)
         })
         .or_else(|| self.out.outputs.pop_front())
+    }
+
+    fn with_orders(&mut self, now: Instant, offered: pb::Offered) -> pb::Offered {
+        let orders = Some(self.jobs.orders.take()).filter(|it| !it.is_empty());
+        let signed = orders.map(|it| self.batcher.sign_orders(self.run, &it));
+        pb::Offered {
+            run: self.run,
+            cannot_finish: !self.fitness.can_finish_jobs(now),
+            orders: signed
+                .map(|it| it.expect("they were counted"))
+                .unwrap_or_default(),
+            ..offered
+        }
     }
 
     /// Whether the intent is under way here.
@@ -376,6 +435,8 @@ impl<C: Caller> Gateway<C> {
             stuck_for: self.fitness.stuck_for(now, &self.signs()),
             trouble: self.fitness.trouble(now, &self.signs()),
             obstacle: self.jobs.lasting_obstacle(self.chain.as_ref(), now),
+            is_upgraded: (self.chain.as_ref())
+                .is_some_and(|it| it.requirements.least_release >= RESERVING_RELEASE),
             listeners: self.listeners.len(),
             reads: self.out.reads.len(),
             accounts: self.out.watches.accounts.len(),
@@ -394,7 +455,7 @@ impl<C: Caller> Gateway<C> {
 
     fn shared_delay(&self, now: Instant) -> Duration {
         let ledgers = self.chain.as_ref().map(|it| match self.blocks(now, it) {
-            Blocks::Stopped => now - it.tip_came,
+            Blocks::Stopped | Blocks::Outage => now - it.tip_came,
             Blocks::Coming | Blocks::MaybeCutOff => it.extra_wait(&self.keyring),
         });
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);

@@ -76,7 +76,8 @@ impl<C: Caller> Jobs<C> {
             0 => LONGEST_JOB,
             ms => LONGEST_JOB.min(Duration::from_millis(ms.into())),
         };
-        let mut job = Job::new(intent, source, client, [now, now + patience]);
+        let came_at = chain.height().max(asker.min_height);
+        let mut job = Job::new(intent, source, client, [now, now + patience], came_at);
         let waiter = Waiter {
             asker,
             is_sender: true,

@@ -43,9 +43,16 @@ impl<C: Caller> Jobs<C> {
     pub fn inherit(&mut self, chain: &Chain, out: &mut Outbox<C>) {
         let (now, ms) = (out.now, |ms: u32| Duration::from_millis(ms.into()));
         // A job may have been written again with more patience.
-        for segment in std::mem::take(&mut self.inherited.segments).into_iter().rev() {
+        for segment in std::mem::take(&mut self.inherited.segments)
+            .into_iter()
+            .rev()
+        {
             let since = Duration::from_millis(chain.clock_ms(now).saturating_sub(segment.clock_ms));
-            for copy in segment.jobs.into_iter().filter(|it| ms(it.time_left_ms) > since) {
+            for copy in segment
+                .jobs
+                .into_iter()
+                .filter(|it| ms(it.time_left_ms) > since)
+            {
                 let stored = StoredJob {
                     intent: copy.intent,
                     sealed_witness: copy.sealed_witness,
@@ -83,7 +90,8 @@ impl<C: Caller> Jobs<C> {
             others_have_some,
             ..
         } = &self.inherited;
-        let has_rival = || (self.table.at(&job.slot())).any(|it| it.1.promise == Promise::Inherited);
+        let has_rival =
+            || (self.table.at(&job.slot())).any(|it| it.1.promise == Promise::Inherited);
         job.may_yield()
             && ((*others_have_some && chain.requirements.least_release < RESERVING_RELEASE)
                 || (!slots.is_empty() && has_rival()))

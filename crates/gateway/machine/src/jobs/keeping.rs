@@ -279,7 +279,9 @@ impl<C: Caller> Jobs<C> {
     pub fn adopt(&mut self, now: Instant, grant: &Grant) {
         let keeping = &mut self.keeping;
         let has_room = keeping.debts() < ADOPTED_AT_ONCE && self.table.bytes() < JOB_BYTES / 4 * 3;
-        if has_room && ![0, keeping.run].contains(&grant.orphan) && keeping.next_adoption <= Some(now)
+        if has_room
+            && ![0, keeping.run].contains(&grant.orphan)
+            && keeping.next_adoption <= Some(now)
         {
             keeping.next_adoption = Some(now + ADOPTION_PERIOD);
             self.orders.push(Order::Adopt {
@@ -386,7 +388,10 @@ impl<C: Caller> Jobs<C> {
         now: Instant,
         stored: StoredJob,
     ) -> Option<Job<C>> {
-        let intent = Intent::decode(&self.keyring.network(), Bytes::copy_from_slice(&stored.intent));
+        let intent = Intent::decode(
+            &self.keyring.network(),
+            Bytes::copy_from_slice(&stored.intent),
+        );
         let source = Source::Witness(Box::new(Witness {
             sealed: Bytes::copy_from_slice(&stored.sealed_witness),
             anchor_height: stored.anchor_height,
@@ -395,7 +400,13 @@ impl<C: Caller> Jobs<C> {
         }));
         Some(Job {
             is_owners: true,
-            ..Job::new(Placed::from(intent.ok()?), source, ADOPTED, [now; 2], chain.height())
+            ..Job::new(
+                Placed::from(intent.ok()?),
+                source,
+                ADOPTED,
+                [now; 2],
+                chain.height(),
+            )
         })
     }
 

@@ -8,12 +8,16 @@
 mod admission;
 mod arrivals;
 mod events;
+mod inherited;
 mod job;
 mod junk;
+mod keeping;
 mod log_queue;
 mod margin;
+mod orders;
 mod promises;
 mod reviews;
+mod rivals;
 mod rules;
 mod suspects;
 mod table;
@@ -34,6 +38,7 @@ use tally_timing::PROOF;
 
 pub(crate) use self::{
     admission::Admission,
+    inherited::RESERVING_RELEASE,
     job::Job,
     reviews::Blocks,
     table::JobId,
@@ -43,10 +48,13 @@ pub(crate) use self::{
 pub use self::promises::Obstacle;
 pub use self::verifying::{Verdicts, Verification};
 use self::{
-    job::{Account, Lineage, Order, Promise},
+    inherited::Inherited,
+    job::{Account, Lineage, Order},
     junk::Junk,
+    keeping::Keeping,
     log_queue::LogQueue,
     margin::Margin,
+    orders::Orders,
     suspects::Suspects,
     table::Table,
     to_send::ToSend,
@@ -75,6 +83,9 @@ pub(crate) struct Jobs<C> {
     next_tick: Vec<JobId>,
     verifying: Verifying,
     to_send: ToSend,
+    pub orders: Orders,
+    keeping: Keeping,
+    pub inherited: Inherited,
     /// When it could last have said "accepted", or else when it started.
     could_promise_at: Instant,
     blocks: Blocks,
@@ -121,6 +132,9 @@ impl<C: Caller> Jobs<C> {
             next_tick: Vec::new(),
             verifying: Verifying::new(now, config.cores),
             to_send: ToSend::default(),
+            orders: Orders::default(),
+            keeping: Keeping::new(config.run),
+            inherited: Inherited::default(),
             admission: Admission::new(now),
             log_queue: LogQueue::default(),
             proving: 0,
@@ -140,6 +154,8 @@ impl<C: Caller> Jobs<C> {
         Figures {
             jobs: self.table.len(),
             job_bytes: self.table.bytes(),
+            debts: self.keeping.debts(),
+            has_inherited_jobs: self.inherited.has_any(),
             ..self.totals
         }
     }
@@ -209,6 +225,8 @@ impl<C: Caller> Jobs<C> {
         }
         if all {
             self.suspects = Suspects::default();
+            self.orders.forget();
+            self.keeping.forget(out);
         }
     }
 
@@ -240,6 +258,7 @@ impl<C: Caller> Jobs<C> {
         let job = self.table.remove(id)?;
         out.watches.accounts.release(out.now, job.slot().0);
         self.rowless.remove(&(job.slot().0, id));
+        (self.keeping.left).extend(job.is_promised().then_some(job.slot().0));
         self.proving -= usize::from(job.is_being_proved());
         if job.is_pooled() {
             out.commands.push(Command::Withdraw(pool_id(id)));
@@ -260,7 +279,11 @@ impl<C: Caller> Jobs<C> {
             Ending::Setback => Some(Duration::ZERO),
             Ending::Refuse(it) => (it.cause().is_temporary()).then(|| it.retry_after()),
         };
-        let Some(pause) = pause.filter(|_| self.table.get(id).is_some_and(Job::is_promised)) else {
+        let is_promised = self.table.get(id).is_some_and(Job::is_promised);
+        let Some(pause) = pause.filter(|_| is_promised) else {
+            if is_promised && matches!(ending, Ending::Refuse(_)) {
+                self.release(chain, out, id);
+            }
             return self.give_up(chain, out, id, ending);
         };
         // An operator's rule may stand for days, so whoever waits is told of it.

@@ -199,7 +199,9 @@ impl<C: Caller> Jobs<C> {
             };
             self.orders.reserve(reserve, stored);
             let waits = job.waiters.iter().filter(|it| it.is_sender);
-            let ends = waits.filter_map(|it| it.until).filter(|at| *at > now + TICK);
+            let ends = waits
+                .filter_map(|it| it.until)
+                .filter(|at| *at > now + TICK);
             (self.short_waits).extend(ends.map(|at| std::cmp::Reverse((at, id))));
         }
     }

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, time::Instant};
 
 use tally_api::{Cause, Refusal};
 
-use super::{Ending, JobId, Jobs, job::Job, rules::spoiled};
+use super::{Ending, JobId, Jobs, job::Job, rivals::is_held_back, rules::spoiled};
 use crate::{
     Caller,
     chain::Chain,
@@ -17,6 +17,8 @@ use crate::{
 pub(crate) enum Blocks {
     Coming,
     Stopped,
+    /// The same, and most dispatchers have none either.
+    Outage,
     /// No blocks come, and this may be the small side of a partition.
     MaybeCutOff,
 }
@@ -33,6 +35,9 @@ impl<C: Caller> Jobs<C> {
         if blocks != Blocks::Coming {
             self.margin.blocks_have_stopped(now);
         }
+        self.orders.tick(chain);
+        self.review_debts(chain, out);
+        self.review_inherited(now);
         self.junk.tick(now);
         self.suspects.tick(now);
         self.verifying.tick();
@@ -79,6 +84,7 @@ impl<C: Caller> Jobs<C> {
         let waits = job.is_waiting() && !job.is_asking();
         // Without blocks, its parent may have committed unseen.
         let is_orphan = || match job.is_promised() {
+            _ if is_held_back(chain, job) => false,
             true => self.blocks == Blocks::Coming && self.is_orphan(chain, now, job),
             false => self.blocks == Blocks::Coming || job.waiters.is_empty(),
         };

@@ -73,12 +73,12 @@ impl<C: Caller> Jobs<C> {
         self.accept(chain, out, id);
         Ok(())
     }
+}
 
-    /// Whether it may go into a batch, as far as reservations go.
-    pub(super) fn has_seen_its_reference(&self, chain: &Chain, job: &Job<C>) -> bool {
-        !job.intent.may_pass_reservation()
-            || job.reference().map(|it| it.height) <= Some(chain.height())
-    }
+/// Until then the gateway cannot tell whether its proof would pass a reservation that it came before.
+pub(super) fn has_seen_its_reference<C>(chain: &Chain, job: &Job<C>) -> bool {
+    !job.intent.may_pass_reservation()
+        || job.reference().map(|it| it.height) <= Some(chain.height())
 }
 
 /// Another intent's, which builds on the same state.

@@ -14,13 +14,14 @@ use super::{
     Ending, JobId, Jobs,
     job::{Account, Footing, Job, Lineage, Order, Proof, Source, Stage, Vetting},
     outcome_of, pool_id,
+    rivals::{has_seen_its_reference, is_held_back, predates_reservation, reserved_parent},
     suspects::{refusal_for, sure_rejection},
     table::Rivals,
 };
 use crate::{
     Caller,
     chain::Chain,
-    limits::{ATTEMPTS, ORPHAN_WAIT, SMALLEST_FULL_BATCH_BYTES},
+    limits::{ATTEMPTS, SMALLEST_FULL_BATCH_BYTES},
     outbox::{Outbox, Purpose},
 };
 
@@ -37,7 +38,10 @@ enum Ground {
 impl<C: Caller> Jobs<C> {
     pub fn advance(&mut self, chain: &Chain, out: &mut Outbox<C>) {
         self.purge_junk(chain, out);
-        while let Some(id) = self.marked.pop_front() {
+        while let Some(id) = self.marked.pop_front().or_else(|| {
+            self.keep_those_that_left(chain, out);
+            self.marked.pop_front()
+        }) {
             if self.table.get(id).is_some()
                 && let Err(ending) = (self.step(chain, out, id)).and_then(|()| self.let_wait(id))
             {
@@ -61,7 +65,7 @@ impl<C: Caller> Jobs<C> {
         Ok(())
     }
 
-    fn ground(&self, chain: &Chain, job: &Job<C>) -> Ground {
+    fn ground(&self, chain: &Chain, now: Instant, job: &Job<C>) -> Ground {
         if job.account == Account::Extended {
             return Ground::Next;
         }
@@ -75,7 +79,11 @@ impl<C: Caller> Jobs<C> {
                     false => Ground::Gone,
                 }
             }
-            Some(_) => Ground::On(self.parents_footing(job).unwrap_or(Footing::NONE)),
+            Some(_) => {
+                let footings = [self.parents_footing(job), reserved_parent(chain, now, job)];
+                let best = footings.into_iter().flatten().reduce(Footing::or);
+                Ground::On(best.unwrap_or(Footing::NONE))
+            }
         }
     }
 
@@ -88,11 +96,12 @@ impl<C: Caller> Jobs<C> {
     pub(super) fn is_orphan(&self, chain: &Chain, now: Instant, job: &Job<C>) -> bool {
         !job.is_resting(now)
             && chain.can_answer(now, 0)
-            && matches!(self.ground(chain, job), Ground::On(_))
+            && matches!(self.ground(chain, now, job), Ground::On(Footing::NONE))
             && self.table.parents(&job.intent).next().is_none()
     }
 
     fn step(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) -> Result<(), Ending> {
+        self.check_still_kept(chain, id)?;
         let job = &self.table[id];
         if job.intent.deadline <= chain.tip().clock_ms {
             return Err(Ending::Decided);
@@ -100,7 +109,7 @@ impl<C: Caller> Jobs<C> {
         if job.is_resting(out.now) {
             return Ok(());
         }
-        let ground = self.ground(chain, job);
+        let ground = self.ground(chain, out.now, job);
         let job = &mut self.table[id];
         let footing = match ground {
             Ground::Next => {
@@ -122,23 +131,25 @@ impl<C: Caller> Jobs<C> {
             }
             Ground::On(footing) if footing.lineage > Lineage::Broken => footing,
             Ground::On(_) if job.footing.lineage == Lineage::Broken => return Ok(()),
-            // Its parent may have committed unseen, through a standby. Reviews end it as an orphan.
-            Ground::On(_) if job.is_promised() => {
-                self.set_footing(chain, out.now, id, Footing::NONE);
-                self.start_again(out, id, Some(out.now + ORPHAN_WAIT));
-                return Ok(());
-            }
             // A child dies with its parent.
             Ground::Gone | Ground::On(_) => return Err(Ending::Decided),
         };
         let job = &self.table[id];
         let (parents, must_be_held) = (footing.lineage, job.must_be_held(footing));
-        if let Some(refusal) = spoiled(chain, job) {
+        if let Some(refusal) = spoiled(chain, job).or_else(|| predates_reservation(chain, job)) {
             return self.prove_again(out, id, refusal);
         }
+        if is_held_back(chain, job) {
+            return self.hold_back(chain, out, id);
+        }
         let (job, slot) = (&self.table[id], self.table[id].slot());
-        let may_send =
+        let mut may_send =
             job.proved().is_some() && parents == Lineage::Sent && !self.table.has_sent(&slot);
+        if may_send && (!has_seen_its_reference(chain, job) || self.yields_to_inherited(chain, job))
+        {
+            self.early.push(id);
+            may_send = false;
+        }
         let job = &mut self.table[id];
         match &mut job.stage {
             Stage::Waiting { .. } => self.start(chain, out, id, must_be_held)?,
@@ -153,7 +164,10 @@ impl<C: Caller> Jobs<C> {
             }
             // One of a nonce's rivals goes to the log, and the next only if that one fails.
             _ if may_send => {
-                self.to_send.push(id, job.intent.bytes().len());
+                match job.is_promised() {
+                    true => self.to_send.push_promised(id, job.intent.bytes().len()),
+                    false => self.to_send.push(id, job.intent.bytes().len()),
+                }
                 job.set_order(Order::Queued);
             }
             _ => {}
@@ -171,13 +185,10 @@ impl<C: Caller> Jobs<C> {
             }
         }
         self.set_footing(chain, out.now, id, footing);
-        if parents < Lineage::Sent {
-            self.hurry_parents(chain, out, id);
-        }
         if parents == Lineage::Owners && self.table[id].is_owners {
             self.lift_parents(out, id);
         }
-        if self.table[id].is_pooled() {
+        if self.table[id].is_pooled() || self.table[id].is_promised() {
             self.accept(chain, out, id);
         }
         Ok(())
@@ -208,8 +219,8 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    fn set_footing(&mut self, chain: &Chain, now: Instant, id: JobId, parents: Footing) {
-        let is_contested = self.is_contested(&self.table[id]);
+    pub(super) fn set_footing(&mut self, chain: &Chain, now: Instant, id: JobId, parents: Footing) {
+        let is_contested = self.is_contested(chain, &self.table[id]);
         let is_in_time = self.is_in_time(chain, now, id);
         let job = &mut self.table[id];
         let footing = job.footing_on(parents, is_contested, is_in_time);
@@ -219,7 +230,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// The job leads on from its account, and nothing has been spent on it yet.
-    fn start(
+    pub(super) fn start(
         &mut self,
         chain: &Chain,
         out: &mut Outbox<C>,
@@ -394,7 +405,7 @@ impl<C: Caller> Jobs<C> {
                 fetch_for_batch(job);
                 self.table.set_sent(id, out.now);
                 // Its parent has been sent too, and may still lose to a rival.
-                let parents = match self.ground(chain, &self.table[id]) {
+                let parents = match self.ground(chain, out.now, &self.table[id]) {
                     Ground::On(Footing { is_sure, .. }) => Footing {
                         is_sure,
                         ..Footing::FIRM
