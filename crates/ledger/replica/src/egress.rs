@@ -145,7 +145,7 @@ fn purpose_of(path: &str) -> Option<Purpose> {
         "/tally.replication.v1.Replication/FetchCheckpoint" | "/tally.v1.Replica/Accounts" => {
             Some(Purpose::Checkpoints)
         }
-        "/tally.peer.v1.Blocks/Fetch" => Some(Purpose::Blocks),
+        "/tally.peer.v1.Blocks/Fetch" | "/tally.v1.JobStore/GetJobs" => Some(Purpose::Blocks),
         "/tally.peer.v1.Mirroring/Blocks" => Some(Purpose::Mirrors),
         _ => None,
     }

@@ -10,8 +10,8 @@
 //! 4. `peers` trades signatures. With a majority's, the block goes to the `feed`, which cuts it for each gateway.
 //! 5. `publish` puts it in the archive and makes it the tip that `reads` answer from, by [`Answers`].
 //!
-//! `checkpoint`, `backfill` and `history` work behind these, and `egress` keeps what can wait from
-//! filling the links.
+//! `checkpoint`, `backfill`, `history` and `jobs` work behind these, and `egress` keeps what can wait
+//! from filling the links.
 
 mod apply;
 mod authority;
@@ -26,6 +26,7 @@ mod feed;
 mod foreign;
 mod history;
 mod intake;
+mod jobs;
 mod links;
 mod logged;
 pub mod machine;
@@ -51,6 +52,7 @@ pub mod wire {
 
 pub use chores::recall_headers;
 pub use feed::{Feed, LedgerState, summarize};
+pub use jobs::{JOBS, JobLimits, JobStore};
 pub use logged::LoggedBlocks;
 pub use machine::Tip;
 pub use reads::{Answers, Failure};

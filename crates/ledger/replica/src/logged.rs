@@ -15,7 +15,10 @@ use tally_ledger::{Applied, Checkpoint, Checkpoints, Ledger};
 use tally_proof::Verifier;
 use tally_protocol::{Directive, Entry, decode};
 
-use crate::storage::{Bookmark, LEDGER, log_dir};
+use crate::{
+    rules::Gathering,
+    storage::{Bookmark, LEDGER, log_dir},
+};
 
 const INDEX: &str = "index";
 const UNOPENED: &str = "its index does not open";
@@ -110,21 +113,13 @@ impl LoggedBlocks {
         verifier: &Verifier,
         mut made: impl FnMut(Applied),
     ) -> Result<()> {
-        let mut entries = Vec::new();
-        for (locations, _) in &self.blocks {
-            for location in locations {
-                let entry = verifier.verify_entry_bytes(bodies.read(*location)?);
-                match entry.map(|it| it.into_inner()) {
-                    Ok(Entry::Close(close)) => {
-                        for place in Entry::left_out_of(&entries) {
-                            entries.remove(place);
-                        }
-                        made(ledger.apply(&mem::take(&mut entries), &close)?)
-                    }
-                    Ok(entry) => entries.push(entry),
-                    // Every replica leaves it out.
-                    Err(_) => {}
-                }
+        let mut gathering = Gathering::default();
+        for location in self.blocks.iter().flat_map(|(locations, _)| locations) {
+            // Every replica leaves out one that does not check.
+            if let Ok(entry) = verifier.verify_entry_bytes(bodies.read(*location)?)
+                && let Some(block) = gathering.take(entry.into_inner(), *location)
+            {
+                made(ledger.apply_from(&block.source, &block.entries, &block.close)?);
             }
         }
         Ok(())

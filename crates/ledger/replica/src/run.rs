@@ -30,6 +30,7 @@ use crate::{
     feed::{cutter, service::Feeds},
     foreign, history,
     intake::Intake,
+    jobs::{self, Jobs},
     links::{self, Links},
     machine::Replica,
     mirror::source::{self, VotersOnly},
@@ -326,6 +327,7 @@ async fn start(
         registrar: registrar.clone(),
         feeds: feeds.clone(),
     };
+    let jobs = jobs::start(&folder.data_dir(), &driver, new_links(), stages);
     let egress = driver.egress.clone();
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(
@@ -351,6 +353,8 @@ async fn start(
             Paced(service.into_server(), egress.clone()),
             service::CALLERS,
         )
+        .service(Paced(jobs.store_server(), egress.clone()), Jobs::CALLERS)
+        .service(jobs.operators_server(), &[Role::Operator])
         .service(feeds.into_server(), service::CLIENTS)
         .service(restore.service(), restore::CALLERS)
         .service(restore.witness_service(), restore::WITNESSES)

@@ -119,6 +119,18 @@ impl Reservations {
         kept.take_while(move |it| it.0 == run).map(|it| it.2)
     }
 
+    /// Those that later blocks granted.
+    pub fn granted_after(&self, height: u64) -> impl Iterator<Item = (AccountId, &Reservation)> {
+        let of_run = move |run| {
+            let later = self.by_keeper.range((run, height + 1, [0; 16], 0)..);
+            later.take_while(move |it| it.0 == run)
+        };
+        (self.keepers().flat_map(of_run)).filter_map(|(_, _, key, nonce)| {
+            let account = self.accounts[key].account;
+            Some((account, self.get(&account, *nonce)?))
+        })
+    }
+
     /// What [`Self::accounts`] gave after a block with this `clock`.
     pub fn restored(clock: u64, accounts: impl IntoIterator<Item = AccountReservations>) -> Self {
         let mut all = Self {

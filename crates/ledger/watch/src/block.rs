@@ -1,9 +1,16 @@
 //! A block in the form from which slices are cut.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use foldhash::HashMap;
-use tally_api::{AccountRow, pb::Cut};
-use tally_protocol::{IntentId, ListTree, Output, Rejection, Tag, encode};
+use tally_api::{
+    AccountRow,
+    pb::{AccountsLostRace, Cut},
+};
+use tally_protocol::{
+    AccountReservations, IntentId, ListTree, Output, Rejection, Run, Tag, encode,
+};
 
 use crate::AccountKey;
 
@@ -42,6 +49,10 @@ pub struct Contents {
     /// The accepted intents' outputs, back to back.
     pub notes: Bytes,
     pub register: RegisterNews,
+    /// Each account whose reservations have changed, as it now is.
+    pub reservations: Vec<Arc<AccountReservations>>,
+    /// The runs that have come to keep a reservation, with its account.
+    pub kept: Vec<(Run, AccountKey)>,
     pub(crate) tags: Vec<[u8; 8]>,
     /// Where each note starts, and where the last ends.
     bounds: Vec<u32>,
@@ -53,6 +64,8 @@ pub(crate) struct Selection {
     pub accepted: Vec<u32>,
     pub rejected: Vec<u32>,
     pub notes: Vec<u32>,
+    pub reservations: Vec<u32>,
+    pub lost_races: Vec<AccountsLostRace>,
 }
 
 impl Contents {
@@ -86,6 +99,8 @@ impl Contents {
             note_tree,
             notes,
             register,
+            reservations: Vec::new(),
+            kept: Vec::new(),
             tags,
             bounds,
         }
@@ -96,7 +111,12 @@ impl Contents {
         let register = self.register.revoked.len() + self.register.requirements.len();
         let lists = size_of_val(&self.changes[..]) + size_of_val(&self.rejected[..]);
         let trees = 2 * 32 * (self.changes.len() + self.tags.len());
-        register + lists + trees + self.notes.len() + 12 * self.tags.len()
+        let chains = self
+            .reservations
+            .iter()
+            .map(|it| size_of_val(&it.chain[..]));
+        let reserved = chains.map(|it| it + 96).sum::<usize>() + size_of_val(&self.kept[..]);
+        register + lists + trees + reserved + self.notes.len() + 12 * self.tags.len()
     }
 
     /// Takes the notes of tags that have too many out of `indexes`, and returns those tags.
@@ -144,13 +164,25 @@ impl Block {
             note_proof: pack(&whole.note_tree.multiproof(&part.notes)),
             note_indexes: part.notes,
             overflowed_tags: pack(&overflowed),
-            ..Cut::default()
+            reservations: list(&pick(&whole.reservations, &part.reservations)),
+            lost_races: part.lost_races,
         }
     }
 }
 
-fn pick<T: Copy>(list: &[T], indexes: &[u32]) -> Vec<T> {
-    indexes.iter().map(|index| list[*index as usize]).collect()
+fn pick<T: Clone>(list: &[T], indexes: &[u32]) -> Vec<T> {
+    indexes
+        .iter()
+        .map(|index| list[*index as usize].clone())
+        .collect()
+}
+
+/// No bytes if there are none, so that a calm slice is no larger for them.
+pub(crate) fn list(reservations: &[Arc<AccountReservations>]) -> Bytes {
+    match reservations {
+        [] => Bytes::new(),
+        all => encode(&all).into(),
+    }
 }
 
 pub(crate) fn pack<T: bytemuck::Pod>(list: &[T]) -> Bytes {

@@ -11,6 +11,9 @@
 //! 3. Each account that was added has a row in the slice whose `serial` reaches its interest. The row
 //!    is the account's state after the stream's newest block.
 //! 4. That block is never below the one before `from_height`.
+//! 5. An account's reservations come beside its first row, and again in each block that changes them.
+//! 6. Once the stream has reached the newest block, it is told of every account of which its run keeps
+//!    a reservation, or comes to keep one.
 //!
 //! A block may also hold keys that are not in force yet.
 

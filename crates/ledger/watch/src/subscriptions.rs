@@ -7,12 +7,13 @@ use std::{
 
 use tally_api::{
     AccountRow, Cause, Refusal,
-    pb::{Cut, Interest, Slice},
+    pb::{AccountsLostRace, Cut, Interest, Opening, Slice},
 };
+use tally_protocol::{AccountReservations, Run};
 
 use crate::{
     AccountKey, Block, RegisterNews,
-    block::{Selection, pack},
+    block::{Selection, list, pack},
     watchers::{PAGE, Slot, Slots, TABLES, Watchers, page_and_bit},
 };
 
@@ -28,6 +29,11 @@ pub const MAX_WATCHES: usize = 1 << 23;
 const MAX_WATCHES_IN_ALL: usize = 1 << 25;
 /// A slice answers no further interest once it has this many rows, which take a few milliseconds.
 const ROWS_PER_SLICE: usize = 8192;
+/// A megabyte of a run's accounts.
+const KEPT_PER_SLICE: usize = 1 << 16;
+/// They are only hints, so more than this between two blocks are dropped, and so is a long one.
+const MAX_LOST_RACES: usize = 4096;
+const MAX_LOST_RACE_BYTES: usize = 256;
 const TABLES_SWEPT_PER_BLOCK: usize = TABLES / 16;
 
 pub type StreamId = u64;
@@ -40,6 +46,12 @@ pub trait State {
 
     /// Every revoked key, and the requirements.
     fn register(&self) -> RegisterNews;
+
+    /// Of those among these accounts that have any.
+    fn reservations(&self, keys: &[AccountKey]) -> Vec<Arc<AccountReservations>>;
+
+    /// The accounts of which `run` keeps a reservation.
+    fn kept_by(&self, run: Run) -> Vec<AccountKey>;
 }
 
 #[derive(Debug)]
@@ -65,6 +77,8 @@ pub struct Subscriptions<S> {
     next_swept: usize,
     /// The newest block when some tables were last swept.
     swept_at: Option<u64>,
+    /// For the next new block.
+    lost_races: Vec<(AccountKey, AccountsLostRace)>,
     outputs: VecDeque<Output>,
 }
 
@@ -73,6 +87,9 @@ struct Stream {
     slot: Slot,
     watches: usize,
     from_height: Option<u64>,
+    run: Run,
+    /// The accounts of its run that it has yet to be told of.
+    kept: VecDeque<AccountKey>,
     /// The next block to send, once the opening has ended.
     next: Option<u64>,
     has_block: bool,
@@ -100,6 +117,7 @@ impl<S> Default for Subscriptions<S> {
             ended: BTreeMap::new(),
             next_swept: 0,
             swept_at: None,
+            lost_races: Vec::new(),
             outputs: VecDeque::new(),
         }
     }
@@ -134,11 +152,21 @@ impl<S: State> Subscriptions<S> {
         self.end_where(|_| true, &why);
     }
 
-    /// A stream begins with the interest that has an `opening`, of which only `from_height` is read.
+    /// A stream begins with the interest that has an `opening`, of which only `from_height` and `run` are read.
     pub fn handle_interest(&mut self, id: StreamId, interest: &Interest) {
         if let Err(why) = self.take(id, interest) {
             self.end(id, why);
         }
+    }
+
+    /// Passes them to the streams that watch their accounts.
+    pub fn handle_lost_races(&mut self, races: Vec<AccountsLostRace>) {
+        let room = MAX_LOST_RACES - self.lost_races.len();
+        let races = races
+            .into_iter()
+            .filter(|it| it.race.len() <= MAX_LOST_RACE_BYTES);
+        let keyed = races.filter_map(|it| Some((it.account[..].try_into().ok()?, it)));
+        self.lost_races.extend(keyed.take(room));
     }
 
     /// The gateway has gone, or does not take its slices.
@@ -165,14 +193,15 @@ impl<S: State> Subscriptions<S> {
         self.recent.back().map(|it| it.height)
     }
 
-    fn open(&mut self, id: StreamId, from_height: Option<u64>) -> Result<(), Refusal> {
+    fn open(&mut self, id: StreamId, opening: &Opening) -> Result<(), Refusal> {
         let mut is_taken = [false; MAX_STREAMS];
         let slots = self.streams.values().map(|it| &it.slot);
         (slots.chain(self.ended.keys())).for_each(|slot| is_taken[*slot] = true);
         let full = || Refusal::new(Cause::Overloaded, "this replica has too many streams");
         let stream = Stream {
             slot: is_taken.iter().position(|it| !it).ok_or_else(full)?,
-            from_height,
+            from_height: opening.from_height,
+            run: opening.run,
             ..Stream::default()
         };
         self.streams.insert(id, stream);
@@ -183,7 +212,7 @@ impl<S: State> Subscriptions<S> {
         if let Some(opening) = &interest.opening
             && !self.streams.contains_key(&id)
         {
-            self.open(id, opening.from_height)?;
+            self.open(id, opening)?;
         }
         let (_, in_all) = self.counts();
         let Some(stream) = self.streams.get_mut(&id) else {
@@ -286,8 +315,26 @@ impl<S: State> Subscriptions<S> {
         (self.tags).find(whole.tags.iter(), &among, |slot, at| {
             parts[slot].notes.push(at);
         });
+        let reserved = (whole.reservations.iter())
+            .map(|it| it.account.0.first_chunk().expect("16 is below 32"));
+        (self.accounts).find(reserved, &among, |slot, at| {
+            parts[slot].reservations.push(at)
+        });
+        if is_newest {
+            let races = std::mem::take(&mut self.lost_races);
+            (self.accounts).find(races.iter().map(|it| &it.0), &among, |slot, at| {
+                parts[slot].lost_races.push(races[at as usize].1.clone());
+            });
+        }
+        let mut kept = BTreeMap::<_, Vec<_>>::new();
+        (whole.kept.iter()).for_each(|(run, key)| kept.entry(run).or_default().push(*key));
 
         for (id, stream) in streams {
+            if stream.is_live {
+                (stream.kept).extend(kept.get(&stream.run).into_iter().flatten());
+            } else if let Some(state) = state.filter(|_| is_newest) {
+                stream.kept = state.kept_by(stream.run).into();
+            }
             let register = match state.filter(|_| !stream.has_block) {
                 Some(state) => state.register(),
                 None => whole.register.clone(),
@@ -322,7 +369,7 @@ impl<S: State> Subscriptions<S> {
 impl Stream {
     /// Interests come into force only with a `state`, which is the one after the stream's newest block.
     fn slice(&mut self, block: Option<Cut>, state: Option<&impl State>) -> Box<Slice> {
-        let mut rows = Vec::new();
+        let (mut rows, mut reservations) = (Vec::new(), Vec::new());
         if let Some(state) = state {
             let mut keys = Vec::new();
             while let Some((_, added)) =
@@ -330,17 +377,19 @@ impl Stream {
             {
                 keys.extend(added);
             }
-            rows = state.rows(&keys);
+            (rows, reservations) = (state.rows(&keys), state.reservations(&keys));
             self.rows_owed -= keys.len();
             self.in_force = (self.unanswered.front()).map_or(self.heard, |(serial, _)| serial - 1);
             self.is_awaited = !self.unanswered.is_empty();
         }
+        let kept = Vec::from_iter(self.kept.drain(..self.kept.len().min(KEPT_PER_SLICE)));
         Box::new(Slice {
             block,
             serial: self.in_force,
             first_rows: pack(&rows),
             height: self.next.map_or(0, |next| next - 1),
-            ..Slice::default()
+            first_reservations: list(&reservations),
+            kept: pack(&kept),
         })
     }
 }

@@ -41,6 +41,17 @@ impl State for Ledger {
             ..RegisterNews::default()
         }
     }
+
+    fn reservations(
+        &self,
+        _: &[AccountKey],
+    ) -> Vec<std::sync::Arc<tally_protocol::AccountReservations>> {
+        Vec::new()
+    }
+
+    fn kept_by(&self, _: tally_protocol::Run) -> Vec<AccountKey> {
+        Vec::new()
+    }
 }
 
 impl Ledger {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, Verdict};
+use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, Source, Verdict};
 use tally_protocol::JudgedEntry;
 use tally_protocol::{Block, Close, Entry, Genesis, Header};
 use tempfile::TempDir;
@@ -50,7 +50,9 @@ impl Replay {
             .map(|judged| judged.entry.clone())
             .collect();
         let close = Close::of(self.ledger.view().genesis(), self.header(), header);
-        let applied = self.ledger.apply(&entries, &close)?;
+        let applied =
+            self.ledger
+                .apply_from(&Source::of_block(&block.entries), &entries, &close)?;
         let agrees = |(judged, verdicts): (&JudgedEntry, &Vec<Verdict>)| {
             let accepted = (0..verdicts.len()).map(|index| judged.is_accepted(index));
             verdicts.iter().map(Verdict::is_ok).eq(accepted)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::Result;
-use tally_protocol::{Block, Entry, Header, encode};
+use tally_protocol::{Block, Header, encode};
 use tally_replica::mirror::{self, ASK_EVERY, Lease, replay};
 
 use tally_replica::rules::Purpose;
@@ -57,9 +57,9 @@ impl Mirror {
     fn take(&mut self, block: Block, setting: &Setting) -> Result<()> {
         let (copy, header) = (&mut self.copy, setting.headers.check(block.signed)?);
         if header.height == copy.height() + 1 {
-            let entries = Vec::from_iter(block.entries.into_iter().map(|it| it.entry));
-            let locations =
-                (copy.bodies).append(&Vec::from_iter(entries.iter().map(Entry::to_bytes)))?;
+            let entries = block.entries;
+            let bytes = entries.iter().map(|it| it.entry.to_bytes());
+            let locations = copy.bodies.append(&Vec::from_iter(bytes))?;
             let mut attested = replay(&mut copy.ledger, setting.keyring(), &header, entries)?;
             attested.block.closed.locations = locations;
             copy.tip = attested.archive(&copy.archive, setting.keyring())?;

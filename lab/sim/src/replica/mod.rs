@@ -1,5 +1,6 @@
 //! A replica: the real machine, ledger, archive and checkpoints, on simulated links, log and time.
 
+mod jobs;
 mod mirror;
 mod offers;
 mod peers;
@@ -22,7 +23,7 @@ use tally_replica::machine::{
     self, Attestations, AttestedBlock, ClosedBlock, EARLY_BLOCKS, Output, Permit,
 };
 use tally_replica::rules::{ClockNote, Pacer, Uptime};
-use tally_replica::{Feed, LedgerState, Tip, recall_headers, summarize};
+use tally_replica::{Feed, JOBS, JobLimits, JobStore, LedgerState, Tip, recall_headers, summarize};
 use tally_timing::HICCUP;
 
 pub use self::mirror::Mirror;
@@ -46,6 +47,7 @@ pub struct Replica {
     fresh: Option<Checkpoint>,
     pub archive: Archive,
     bodies: BodyWriter,
+    pub jobs: JobStore,
     pub tip: Arc<Tip>,
     /// The number of entries in the log up to the tip's close.
     pub tip_taken: usize,
@@ -105,6 +107,14 @@ impl Replica {
             unapplied: VecDeque::new(),
             archive: Archive::open(&dir.join("archive"), bodies.clone(), genesis, limits)?,
             bodies: bodies.writer(),
+            jobs: JobStore::open(
+                dir.join(JOBS),
+                JobLimits {
+                    syncs: false,
+                    free_bytes: 0,
+                    ..JobLimits::default()
+                },
+            )?,
             clock_note: None,
             boot: 1,
             permit: Permit::default(),
@@ -196,6 +206,7 @@ impl World {
             world.replicate(index);
             Ok(())
         });
+        self.keep_jobs(index);
         for peer in (0..self.replicas.len()).filter(|peer| *peer != index) {
             self.gather(index, peer);
         }

@@ -1,9 +1,11 @@
 //! Blocks and the ledger, as [`tally_watch`] takes them.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tally_api::AccountRow;
 use tally_ledger::View;
-use tally_protocol::{Entry, PublicKey, Requirements, encode};
+use tally_protocol::{AccountReservations, Entry, PublicKey, Requirements, Run, encode};
 use tally_watch::{AccountKey, Contents, RegisterNews, State};
 
 use crate::machine::AppliedBlock;
@@ -30,7 +32,7 @@ pub fn summarize(block: &AppliedBlock) -> Contents {
         true => requirements(&block.view),
         false => RegisterNews::default(),
     };
-    Contents::new(
+    let mut contents = Contents::new(
         (applied.transactions.clone(), changes),
         (applied.notes.clone(), notes.into()),
         rejected,
@@ -38,7 +40,10 @@ pub fn summarize(block: &AppliedBlock) -> Contents {
             revoked: pack(block.revoked()),
             ..register
         },
-    )
+    );
+    (contents.reservations).clone_from(&applied.reservations.accounts);
+    contents.kept.clone_from(&applied.reservations.kept);
+    contents
 }
 
 /// The ledger after a block. Slices are cut ahead of the tip, so this is not the tip's.
@@ -56,6 +61,15 @@ impl State for LedgerState {
 
     fn register(&self) -> RegisterNews {
         whole_register(&self.0)
+    }
+
+    fn reservations(&self, keys: &[AccountKey]) -> Vec<Arc<AccountReservations>> {
+        let found = keys.iter().filter_map(|key| self.0.reservations().of(key));
+        found.cloned().collect()
+    }
+
+    fn kept_by(&self, run: Run) -> Vec<AccountKey> {
+        self.0.reservations().kept_by(run).collect()
     }
 }
 

@@ -15,7 +15,7 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use tally_api::{
     Refusal,
-    pb::{Interest, Slice},
+    pb::{AccountsLostRace, Interest, Slice},
 };
 use tally_ledger::View;
 use tally_node::metrics::{self, Counter, Gauge, Histogram};
@@ -43,6 +43,7 @@ pub enum Input {
     Opened(StreamId, Outlet),
     Interest(StreamId, Box<Interest>, OwnedSemaphorePermit),
     Closed(StreamId),
+    LostRaces(Vec<AccountsLostRace>),
     Stop,
 }
 
@@ -173,6 +174,7 @@ impl Thread {
             }
             Input::Interest(..) => {}
             Input::Closed(id) => self.end(id, None),
+            Input::LostRaces(races) => self.machine.handle_lost_races(races),
             Input::Stop => return None,
         }
         Some(())

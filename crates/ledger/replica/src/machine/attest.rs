@@ -5,6 +5,9 @@
 //! gets stuck all the same is sent what it lacks by those that probe it. The leader reaches every
 //! replica that has a block, so it can gather the proof and pass it on.
 //!
+//! No header covers the reservations, so their digest goes beside each attestation. One with another
+//! digest does not count, and a replica stops if a majority has another.
+//!
 //! Peers that start from later checkpoints cannot sign a replayed block again. If their archives
 //! lack it too, it can have no proof, and is passed over. It is then a gap, as if this replica had
 //! installed one of those checkpoints, and the next proof vouches for the state.
@@ -14,7 +17,9 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use tally_archive::Archive;
 use tally_consensus::ReplicaSet;
-use tally_protocol::{Attestation, Charter, Hash, SignedHeader, SigningKey, decode, encode};
+use tally_protocol::{
+    Attestation, Charter, Hash, Namespace, SignedHeader, SigningKey, decode, encode,
+};
 use tally_timing::HICCUP;
 use tally_watch::{Block, Contents};
 
@@ -38,6 +43,8 @@ const REMEMBERED: usize = 256;
 pub struct Attestations {
     pub height: u64,
     hash: Hash,
+    /// Their digest, if the sender knows it.
+    reservations: Option<Hash>,
     all: Vec<Attestation>,
 }
 
@@ -50,14 +57,26 @@ impl Attestations {
                 && all.iter().all(|one| one.attests(charter, &hash)),
             "an attestation of block {height} does not hold"
         );
-        Ok(Self { height, hash, all })
+        let digest = Some(&message.reservations).filter(|it| !it.is_empty());
+        let reservations = digest.map(|it| decode("digest", it)).transpose()?;
+        Ok(Self {
+            height,
+            hash,
+            reservations,
+            all,
+        })
     }
 
     /// An old block's whole proof.
     pub fn archived(archive: &Archive, height: u64) -> Option<Self> {
         let signed = archive.read(height, |it| Ok(it.signed().clone())).ok()?;
         let (hash, all) = (signed.header.hash(), signed.attestations);
-        Some(Self { height, hash, all })
+        Some(Self {
+            height,
+            hash,
+            reservations: None,
+            all,
+        })
     }
 
     /// `tip` is the sender's [`Replica::attested`].
@@ -66,6 +85,7 @@ impl Attestations {
             height: self.height,
             header_hash: encode(&self.hash).into(),
             attestations: encode(&self.all).into(),
+            reservations: self.reservations.iter().flat_map(|it| it.0).collect(),
             tip,
         }
     }
@@ -77,7 +97,7 @@ pub struct Attesting {
     /// The last of them, or an installed checkpoint's height.
     signed: u64,
     /// Peers' attestations that `quorum` has yet to be given, by height and signer.
-    early: BTreeMap<(u64, u8), (Hash, Attestation)>,
+    early: BTreeMap<(u64, u8), (Hash, Option<Hash>, Attestation)>,
     quorum: Quorum<(AppliedBlock, Contents)>,
     /// Each peer's unproved blocks by its last answer, and whether the one before began there too.
     unproved: BTreeMap<u32, (Range<u64>, bool)>,
@@ -89,9 +109,26 @@ pub struct Attesting {
 
 struct Signed {
     hash: Hash,
+    reservations: Hash,
     own: Attestation,
     /// Empty until the block has one.
     proof: Vec<Attestation>,
+}
+
+impl Signed {
+    fn attested_by(&self, height: u64, all: Vec<Attestation>) -> Attestations {
+        Attestations {
+            height,
+            hash: self.hash,
+            reservations: Some(self.reservations),
+            all,
+        }
+    }
+}
+
+/// What replicas must agree on after a block.
+fn outcome(header: Hash, reservations: Hash) -> Hash {
+    Namespace::Reservations.hash(&(header, reservations))
 }
 
 impl Attesting {
@@ -118,7 +155,16 @@ impl Replica {
         let attesting = &mut self.attesting;
         attesting.signed = block.view.height();
         let (hash, proof) = (block.view.header_hash(), Vec::new());
-        (attesting.own).insert(attesting.signed, Signed { hash, own, proof });
+        let reservations = block.view.reservations().digest();
+        (attesting.own).insert(
+            attesting.signed,
+            Signed {
+                hash,
+                reservations,
+                own,
+                proof,
+            },
+        );
         if attesting.own.len() > REMEMBERED {
             attesting.own.pop_first();
         }
@@ -127,13 +173,19 @@ impl Replica {
     pub fn handle_applied(&mut self, now: Duration, block: AppliedBlock, summary: Contents) {
         self.follow_members(now, &block.view);
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
-        let Signed { hash, own, .. } = self.attesting.own[&header.height];
+        let Signed {
+            hash,
+            reservations,
+            own,
+            ..
+        } = self.attesting.own[&header.height];
+        self.follow_reservations(now, &block.view);
         if block.has_amendment() {
             self.follow_register(&block.view);
         }
         (self.timeline).handle_block(block.closed.seen_at, header, from);
         (self.lead).handle_applied(block.closed.position.term, &mut self.timeline);
-        (self.attesting.quorum).handle_applied(hash, own, (block, summary));
+        (self.attesting.quorum).handle_applied(outcome(hash, reservations), own, (block, summary));
         self.release_blocks(now);
     }
 
@@ -144,7 +196,12 @@ impl Replica {
             self.handle_proved(now, peers.height);
         }
         if peers.height <= self.signed() + EARLY_BLOCKS {
-            let keyed = |one: Attestation| ((peers.height, one.replica), (peers.hash, one));
+            let keyed = |one: Attestation| {
+                (
+                    (peers.height, one.replica),
+                    (peers.hash, peers.reservations, one),
+                )
+            };
             (self.attesting.early).extend(peers.all.into_iter().map(keyed));
             self.release_blocks(now);
         }
@@ -173,9 +230,8 @@ impl Replica {
 
     /// This replica's attestation of a recent block.
     pub fn own_attestation(&self, height: u64) -> Option<Attestations> {
-        let Signed { hash, own, .. } = *self.attesting.own.get(&height)?;
-        let all = vec![own];
-        Some(Attestations { height, hash, all })
+        let signed = self.attesting.own.get(&height)?;
+        Some(signed.attested_by(height, vec![signed.own]))
     }
 
     /// The replica's key is now this one. Blocks that await their proofs may have ended the last.
@@ -184,7 +240,7 @@ impl Replica {
         for (height, signed) in attesting.own.range_mut(unproved) {
             if signed.own.replica != number {
                 signed.own = Attestation::new(number, key, &signed.hash);
-                (attesting.early).insert((*height, number), (signed.hash, signed.own));
+                (attesting.early).insert((*height, number), (signed.hash, None, signed.own));
             }
         }
         self.release_blocks(now);
@@ -198,11 +254,8 @@ impl Replica {
             .flat_map(|it| self.attesting.own.range(it.0.clone()));
         let message = |(&height, signed): (&u64, &Signed)| {
             let own = Some(signed.own).filter(|own| !signed.proof.contains(own));
-            let (hash, all) = (
-                signed.hash,
-                signed.proof.iter().copied().chain(own).collect(),
-            );
-            Attestations { height, hash, all }.to_message(self.attested())
+            let all = signed.proof.iter().copied().chain(own).collect();
+            signed.attested_by(height, all).to_message(self.attested())
         };
         ProgressRequest {
             padding: Default::default(),
@@ -243,8 +296,14 @@ impl Replica {
         while let Some(first) = self.attesting.early.first_entry()
             && first.key().0 <= self.timeline.height()
         {
-            let ((height, _), (hash, one)) = first.remove_entry();
-            if let Some(dissent) = self.attesting.quorum.handle_attestation(height, hash, one) {
+            let ((height, _), (hash, theirs, one)) = first.remove_entry();
+            let own = self.attesting.own.get(&height).map(|it| it.reservations);
+            let theirs = outcome(hash, theirs.or(own).unwrap_or(Hash::ZERO));
+            if let Some(dissent) = self
+                .attesting
+                .quorum
+                .handle_attestation(height, theirs, one)
+            {
                 self.report(&dissent);
             }
         }
@@ -285,7 +344,9 @@ impl Replica {
 
     fn report(&mut self, dissent: &Dissent) {
         let (replicas, height) = (&dissent.replicas, dissent.height);
-        let what = format!("replicas {replicas:?} attested another header for block {height}");
+        let what = format!(
+            "replicas {replicas:?} attested another header for block {height}, or other reservations"
+        );
         if !dissent.is_majority {
             return self.raise_alarm(what);
         }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use tally_archive::{Archive, NewBlock};
 use tally_consensus::{Location, Position};
-use tally_ledger::{Applied, ApplyError, Ledger, View};
+use tally_ledger::{Applied, ApplyError, Ledger, Source, View};
 use tally_protocol::{
     Attestation, CheckedHeader, Close, Entry, Hash, JudgedEntry, Keyring, PublicKey, SignedHeader,
     SigningKey,
@@ -15,6 +15,7 @@ use tally_protocol::{
 pub struct ClosedBlock {
     pub entries: Vec<Entry>,
     pub locations: Vec<Location>,
+    pub source: Source,
     pub close: Close,
     /// Of its close.
     pub position: Position,
@@ -62,7 +63,7 @@ impl ClosedBlock {
     pub fn apply(self, ledger: &mut Ledger, keyring: &Keyring) -> Result<AppliedBlock, ApplyError> {
         let before = ledger.view().register().clone();
         let chain_peaks = ledger.view().chain().peaks().to_vec();
-        let applied = ledger.apply(&self.entries, &self.close)?;
+        let applied = ledger.apply_from(&self.source, &self.entries, &self.close)?;
         adopt_charter_of(ledger.view(), keyring);
         let after = ledger.view().register();
         let revoked = match Arc::ptr_eq(&before, after) {

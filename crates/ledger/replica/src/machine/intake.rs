@@ -1,11 +1,12 @@
 //! Gathers committed entries into blocks, and hands those to the ledger as it has room.
 
-use std::{collections::VecDeque, fmt::Display, mem, time::Duration};
+use std::{collections::VecDeque, fmt::Display, time::Duration};
 
 use tally_consensus::{Location, Position};
 use tally_protocol::Entry;
 
 use super::{ClosedBlock, Output, Replica};
+use crate::rules::Gathering;
 
 /// Blocks that may be with the ledger, or await their attestations or the archive. Each holds its
 /// entries, and the tip must stay fresh behind them.
@@ -17,8 +18,7 @@ const MAX_WAITING_BLOCKS: usize = 2;
 pub struct Intake {
     /// The last entry that the log has delivered.
     taken: Option<Position>,
-    entries: Vec<Entry>,
-    locations: Vec<Location>,
+    gathering: Gathering,
     waiting: VecDeque<ClosedBlock>,
     /// The height of the last block that went to the ledger.
     handed_out: u64,
@@ -42,32 +42,27 @@ impl Replica {
         location: Location,
         entry: Result<Entry, impl Display>,
     ) {
-        let intake = &mut self.intake;
-        intake.taken = Some(position);
-        if let Ok(Entry::Close(_)) = entry {
-            let bytes = intake.locations.iter().map(Location::length).sum();
-            (self.copying).handle_close(now, bytes, self.keyring.shortest_interval());
-            for place in Entry::left_out_of(&intake.entries) {
-                intake.entries.remove(place);
-                intake.locations.remove(place);
+        self.intake.taken = Some(position);
+        let entry = match entry {
+            Ok(entry) => entry,
+            // Every replica leaves out the same entry, so blocks go on.
+            Err(error) => {
+                return self.raise_alarm(format!(
+                    "a leader ordered a bad entry as {position}, which is left out: {error}"
+                ));
             }
-        }
-        match entry {
-            Ok(Entry::Close(close)) => intake.waiting.push_back(ClosedBlock {
-                entries: mem::take(&mut intake.entries),
-                locations: mem::take(&mut intake.locations),
-                close,
+        };
+        if let Some(block) = self.intake.gathering.take(entry, location) {
+            let bytes = block.locations.iter().map(Location::length).sum();
+            (self.copying).handle_close(now, bytes, self.keyring.shortest_interval());
+            self.intake.waiting.push_back(ClosedBlock {
+                entries: block.entries,
+                locations: block.locations,
+                source: block.source,
+                close: block.close,
                 position,
                 seen_at: now,
-            }),
-            Ok(entry) => {
-                intake.entries.push(entry);
-                intake.locations.push(location);
-            }
-            // Every replica leaves out the same entry, so blocks go on.
-            Err(error) => self.raise_alarm(format!(
-                "a leader ordered a bad entry as {position}, which is left out: {error}"
-            )),
+            });
         }
     }
 

@@ -3,13 +3,17 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use tally_api::pb::LastBlock;
+use tally_api::{Refusal, pb::LastBlock};
 use tally_consensus::Position;
+use tally_ledger::View;
 use tally_protocol::{Change, Directive, Entry, Header, LIFETIME_BLOCKS};
 use tally_timing::RESTART;
 
 use super::{Offer, Output, Replica};
-use crate::rules::{Closer, LOOK_EVERY, NoCredit, Outage, Sequencer, StreamId, Timeline};
+use crate::rules::{
+    Closer, LOOK_EVERY, MAX_UNPROVED_BLOCKS, NoCredit, Outage, Promising, Sequencer, Standing,
+    StreamId, Timeline,
+};
 
 /// The last term that this replica was elected in. It may lose the lead and regain it in that term.
 #[derive(Default)]
@@ -17,6 +21,8 @@ pub struct Lead {
     term: u64,
     elected_at: Duration,
     pub sequencer: Option<Sequencer>,
+    /// Made with the sequencer.
+    pub promising: Promising,
     /// Of the last sequencer that was stopped, whose closes may yet commit.
     stopped: Option<Closer>,
     /// The entries that the sequencer has taken and the log has not delivered, in the log's order.
@@ -117,6 +123,20 @@ impl Replica {
         self.health.callers.handle_call(now, gateway, block);
     }
 
+    /// Gives no promise credit for a while, and returns how many reservations stand or may yet be granted.
+    pub fn pause_promises(&mut self, now: Duration) -> Result<usize, Refusal> {
+        match self.lead.sequencer {
+            Some(_) => Ok(self.lead.promising.pause(now, &self.standing)),
+            None => Err(self.not_leader()),
+        }
+    }
+
+    /// The ledger has come as far as `view`.
+    pub(super) fn follow_reservations(&mut self, now: Duration, view: &View) {
+        self.standing = Standing::of(view);
+        self.lead.promising.handle_applied(now, view.height());
+    }
+
     /// The log's next entry, if this replica has checked it as leader.
     pub fn take_checked(&mut self, payload: &Bytes) -> Option<Entry> {
         let is_same = |own: Bytes| std::ptr::eq(&*own, &**payload) || own == payload;
@@ -164,6 +184,7 @@ impl Replica {
         let gateways = self.health.callers.expected.len();
         self.lead.sequencer = Closer::new(now, &self.timeline, outage)
             .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways));
+        self.lead.promising = Promising::new(now, self.timeline.height());
     }
 
     /// Whether a gateway that has not called yet may have accepted payments, and measure the outage.
@@ -192,11 +213,15 @@ impl Replica {
         };
         let agreed_ms = || (self.health.clocks).agreed_ms(now, date_ms, self.timeline.date_ms());
         if let Some(entries) = sequencer.poll_group(now, agreed_ms) {
-            let term = self.lead.term;
+            let (term, closed) = (self.lead.term, sequencer.closed_height());
+            let entries = [self.lead.promising.take_waiting(closed), entries].concat();
             self.lead.unanswered += 1;
             self.outputs.push_back(Output::Propose { term, entries });
         }
+        let unproved = (sequencer.closed_height()).saturating_sub(self.health.permit.proved);
+        let is_behind = unproved >= MAX_UNPROVED_BLOCKS as u64;
         while let Some((stream, mut grant)) = sequencer.poll_grant(now) {
+            (self.lead.promising).complete(now, (stream, &mut grant), &self.standing, is_behind);
             if self.copying.is_on(now) {
                 grant.copy_to = self.members.without(self.index).bits();
             }

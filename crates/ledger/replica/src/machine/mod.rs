@@ -32,7 +32,7 @@ pub use self::{
     permit::Permit,
     streams::{Offer, Sender},
 };
-use crate::rules::{Copying, StreamId, Timeline};
+use crate::rules::{Copying, Standing, StreamId, Timeline};
 
 /// What the machine asks of its owner, in order.
 pub enum Output {
@@ -98,6 +98,7 @@ pub struct Replica {
     may_leap: bool,
     /// The operator has given an order since this process started.
     has_operators_order: bool,
+    standing: Standing,
     streams: Streams,
     lead: Lead,
     copying: Copying,
@@ -122,6 +123,7 @@ impl Replica {
             timeline: timeline(now, tip),
             may_leap: false,
             has_operators_order: false,
+            standing: Standing::of(tip),
             streams: Streams::default(),
             lead: Lead::default(),
             copying: Copying::new(now),
@@ -157,6 +159,7 @@ impl Replica {
     pub fn handle_installed(&mut self, now: Duration, view: &View) {
         self.timeline = timeline(now, view);
         self.follow_register(view);
+        self.follow_reservations(now, view);
         self.follow_members(now, view);
         self.intake = Intake::new(view.height());
         self.attesting

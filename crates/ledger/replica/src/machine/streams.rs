@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use tally_api::{Cause, Refusal, pb::Offered};
 use tally_proof::Verifier;
-use tally_protocol::Entry;
+use tally_protocol::{Entry, Orders};
 use tally_timing::ELECTION;
 
 use super::{Output, Replica};
@@ -25,6 +25,7 @@ pub enum Sender {
 /// One message of a stream, with its entries checked.
 pub struct Offer {
     entries: Vec<Entry>,
+    orders: Option<Orders>,
     /// What a gateway says beside its entries.
     hint: Option<Offered>,
 }
@@ -37,8 +38,17 @@ impl Offer {
             let why = "this directive cannot keep its place among batches: send it with Order";
             return Err(Refusal::new(Cause::Malformed, why));
         }
+        let orders = (!offered.orders.is_empty()).then(|| check(verifier, offered.orders.clone()));
+        let misplaced = || Refusal::new(Cause::Malformed, "orders have a field to themselves");
+        let orders = match orders.transpose()? {
+            _ if entries.iter().any(|it| matches!(it, Entry::Orders(_))) => return Err(misplaced()),
+            Some(Entry::Orders(orders)) => Some(orders),
+            Some(_) => return Err(misplaced()),
+            None => None,
+        };
         Ok(Self {
             entries,
+            orders,
             hint: Some(offered),
         })
     }
@@ -47,6 +57,7 @@ impl Offer {
         match check(verifier, bytes)? {
             directive @ Entry::Directive(_) => Ok(Self {
                 entries: vec![directive],
+                orders: None,
                 hint: None,
             }),
             _ => {
@@ -87,6 +98,7 @@ impl Replica {
 
     pub fn handle_closed(&mut self, stream: StreamId) {
         self.streams.remove(&stream);
+        self.lead.promising.handle_ended(stream);
         if let Some(sequencer) = &mut self.lead.sequencer {
             sequencer.handle_ended(stream);
         }
@@ -103,6 +115,10 @@ impl Replica {
     fn take_offer(&mut self, now: Duration, stream: StreamId, offer: Offer) -> Result<(), Refusal> {
         if let (Some(sequencer), Some(hint)) = (&mut self.lead.sequencer, &offer.hint) {
             sequencer.handle_hint(now, stream, hint);
+            self.lead.promising.handle_hint(now, stream, hint);
+            if let (Some(orders), None) = (offer.orders, self.health.permit.hold) {
+                (self.lead.promising).handle_orders(now, &self.standing, orders);
+            }
         }
         let no_credit = "the sender has no credit left in this block";
         for entry in offer.entries {
@@ -157,7 +173,7 @@ impl Replica {
         self.outputs.push_back(Output::EndStream(stream, refusal));
     }
 
-    fn not_leader(&self) -> Refusal {
+    pub(super) fn not_leader(&self) -> Refusal {
         let why = "this replica does not lead, and what it has not reported as stored may still be";
         Refusal {
             leader: self.log.leader,

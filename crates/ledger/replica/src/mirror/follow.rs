@@ -5,7 +5,7 @@ use std::{mem, sync::Arc, time::Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use tally_proof::Verifier;
-use tally_protocol::{CheckedHeader, Entry, Hash, Header, decode, entries_hash};
+use tally_protocol::{CheckedHeader, Hash, Header, JudgedEntry, decode, entries_hash};
 use tally_timing::{HICCUP, RESTART, RETRY_PAUSE};
 use tokio::{
     sync::mpsc,
@@ -104,7 +104,9 @@ impl Follower {
         let mut entries = Vec::new();
         while let Some(part) = parts.message().await? {
             let verifier = self.verifier.clone();
-            entries.extend(spawn_blocking(move || verify(&verifier, part.entries)).await??);
+            entries.extend(
+                spawn_blocking(move || verify(&verifier, part.entries, &part.accepted)).await??,
+            );
             if !part.header.is_empty() {
                 let header = self.driver.headers.check(decode("header", &part.header)?)?;
                 self.take_block(header, mem::take(&mut entries)).await?;
@@ -117,7 +119,7 @@ impl Follower {
     }
 
     /// Applying a block cannot be undone, so all that a replica could have got wrong is checked first.
-    async fn take_block(&mut self, header: CheckedHeader, entries: Vec<Entry>) -> Result<()> {
+    async fn take_block(&mut self, header: CheckedHeader, entries: Vec<JudgedEntry>) -> Result<()> {
         let newest = &self.newest;
         ensure!(
             header.height == newest.height + 1 && header.restored_ms >= newest.restored_ms,
@@ -127,7 +129,8 @@ impl Follower {
             bail!(LeftBehind);
         }
         ensure!(
-            entries_hash(&header.network, &entries) == header.entries_hash,
+            entries_hash(&header.network, entries.iter().map(|it| &it.entry))
+                == header.entries_hash,
             "it sent other entries than its header names"
         );
         self.hand_on(Header::clone(&header), Step::Apply(header, entries))
@@ -179,7 +182,17 @@ impl Follower {
     }
 }
 
-fn verify(verifier: &Verifier, entries: Vec<Bytes>) -> Result<Vec<Entry>> {
-    let check = |entry| Ok(verifier.verify_entry_bytes(entry)?.into_inner());
-    entries.into_iter().map(check).collect()
+fn verify(
+    verifier: &Verifier,
+    entries: Vec<Bytes>,
+    accepted: &[Bytes],
+) -> Result<Vec<JudgedEntry>> {
+    let check = |(place, entry)| {
+        let entry = verifier.verify_entry_bytes(entry)?.into_inner();
+        let accepted = accepted
+            .get(place)
+            .map_or(Vec::new(), |it: &Bytes| it.to_vec());
+        Ok(JudgedEntry { entry, accepted })
+    };
+    entries.into_iter().enumerate().map(check).collect()
 }

@@ -11,9 +11,9 @@ use std::{
 use anyhow::{Result, bail};
 use tally_archive::Archive;
 use tally_consensus::{BodyWriter, Position, Staged};
-use tally_ledger::Ledger;
+use tally_ledger::{Ledger, Source};
 use tally_node::{Tls, metrics};
-use tally_protocol::{CheckedHeader, Close, Entry, Header, Keyring};
+use tally_protocol::{CheckedHeader, Close, Entry, Header, JudgedEntry, Keyring};
 use tokio::sync::mpsc;
 
 use super::Driver;
@@ -32,7 +32,7 @@ const NO_POSITION: Position = Position { term: 0, index: 0 };
 pub struct Diverged(u64);
 
 pub enum Step {
-    Apply(CheckedHeader, Vec<Entry>),
+    Apply(CheckedHeader, Vec<JudgedEntry>),
     Install(Staged),
 }
 
@@ -41,10 +41,11 @@ pub fn replay(
     ledger: &mut Ledger,
     keyring: &Keyring,
     header: &CheckedHeader,
-    entries: Vec<Entry>,
+    entries: Vec<JudgedEntry>,
 ) -> Result<AttestedBlock> {
     let closed = ClosedBlock {
-        entries,
+        source: Source::of_block(&entries),
+        entries: entries.into_iter().map(|it| it.entry).collect(),
         locations: Vec::new(),
         close: Close::of(keyring, ledger.view().header(), header),
         position: NO_POSITION,

@@ -119,9 +119,10 @@ fn read_part(archive: &Archive, height: u64, from_entry: usize) -> Result<Blocks
             if bytes >= PART_BYTES {
                 return Ok(part);
             }
-            let (entry, _) = block.entry(number)?;
+            let (entry, accepted) = block.entry(number)?;
             bytes += entry.len();
             part.entries.push(entry);
+            part.accepted.push(accepted.into());
         }
         part.header = encode(block.signed()).into();
         Ok(part)
