@@ -1,4 +1,5 @@
 //! A crowd that is told "accepted" and goes offline, after which a gateway, a whole zone or every gateway fails.
+//! A gateway that comes back has kept nothing.
 
 use std::time::Duration;
 
@@ -14,12 +15,13 @@ use crate::world::{PROMISING, World};
 const PHONES: usize = 100;
 const TAPPING: Duration = Duration::from_secs(3);
 const GIVE_UP: Duration = Duration::from_secs(120);
+const MOVED_WITHIN: Duration = Duration::from_secs(5);
 const SETTLED_WITHIN: Duration = Duration::from_secs(42);
 
 /// Returns how many accepted payments had yet to commit when the phones left. It fails unless all did.
 pub fn leave_at_accepted(seed: u64) -> Result<usize> {
     let owed = leave_before(seed, |world| world.lose_a_gateway(seed))?;
-    Ok(owed.min(leave_before(seed, World::cut_every_gateways_power)?))
+    Ok(owed.min(leave_before(seed, World::replace_every_gateway)?))
 }
 
 fn leave_before(seed: u64, fault: impl FnOnce(&mut World) -> Result<()>) -> Result<usize> {
@@ -36,6 +38,8 @@ fn leave_before(seed: u64, fault: impl FnOnce(&mut World) -> Result<()>) -> Resu
     (0..world.devices.len()).for_each(|index| world.net.crash(Node::Device(index)));
     let owed = world.oracle.promised.count_uncommitted();
     fault(&mut world)?;
+    world.run_until(world.net.now + MOVED_WITHIN)?;
+    world.check_promises_are_run()?;
     world.run_until(PROMISING + SETTLED_WITHIN)?;
     let lost = world.oracle.promised.count_uncommitted();
     ensure!(lost == 0, "{lost} of {owed} accepted payments failed");
@@ -43,7 +47,7 @@ fn leave_before(seed: u64, fault: impl FnOnce(&mut World) -> Result<()>) -> Resu
 }
 
 impl World {
-    fn cut_every_gateways_power(&mut self) -> Result<()> {
+    fn replace_every_gateway(&mut self) -> Result<()> {
         let mut gateways = (0..GATEWAYS).map(Node::Gateway);
         gateways.clone().for_each(|it| self.net.crash(it));
         let outage = millis(&mut self.net.rng, 0..10_000);

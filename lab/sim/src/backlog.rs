@@ -1,5 +1,5 @@
 //! Long chains, single taps and cancels are accepted, and their phones leave. Troubles then come one
-//! after another, and at every tick some gateway must still have each job.
+//! after another, and at every tick most replicas must still have each job.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use rand::prelude::*;
 use tally_api::Call;
 use tally_kernel::{AccountState, Draft, SignedIntent};
-use tally_protocol::{AccountId, Control, Directive, SigningKey, testing::key};
+use tally_protocol::{AccountId, Control, Directive, Intent, SigningKey, testing::key};
 use tally_timing::PROOF;
 
 use crate::device::Question;
@@ -19,8 +19,9 @@ use crate::world::{PROMISING, Summary, TICK, World};
 /// With the chains, that is about 20 s of work for one prover.
 const PHONES: usize = 40;
 /// The seeds of their owners' keys. A wallet would gather so many payments into a few transactions.
-const CHAINS: [u8; 2] = [200, 201];
-const CHAIN_LENGTH: usize = 180;
+const CHAINS: [u8; 3] = [200, 201, 202];
+/// Only the first 64 of an account are reserved, so one more chain makes up the promises.
+const CHAIN_LENGTHS: [usize; 3] = [180, 180, 64];
 const CANCELS: usize = 10;
 const FEWEST_OWED: usize = 200;
 const TAPPING: Duration = Duration::from_secs(3);
@@ -83,9 +84,8 @@ pub fn backlog_in_trouble(seed: u64, print_trace: bool) -> Result<Summary> {
 impl World {
     fn build_backlog(&mut self) -> Result<()> {
         let phones = ACCOUNT_OF_DEVICE.len()..self.devices.len();
-        CHAINS
-            .into_iter()
-            .try_for_each(|it| self.send_chain(&key(it)))?;
+        (CHAINS.into_iter().zip(CHAIN_LENGTHS))
+            .try_for_each(|(it, length)| self.send_chain(&key(it), length))?;
         for index in phones.clone() {
             for _ in 0..self.net.rng.random_range(1..=2) {
                 let delay = TAPPING.mul_f64(self.net.rng.random());
@@ -107,9 +107,9 @@ impl World {
         AccountState::genesis_row(&network, owner.public(), OPENING_BALANCE).account
     }
 
-    fn send_chain(&mut self, owner: &SigningKey) -> Result<()> {
+    fn send_chain(&mut self, owner: &SigningKey, length: usize) -> Result<()> {
         let gateway = self.net.rng.random_range(0..GATEWAYS);
-        for signed in self.sign_chain(owner, CHAIN_LENGTH)? {
+        for signed in self.sign_chain(owner, length)? {
             let call = self.prove_call(&signed)?;
             self.call_arrived(gateway, 0, Question::stray(self.net.now, gateway, call))?;
         }
@@ -142,15 +142,21 @@ impl World {
         })
     }
 
-    /// Lets time pass, and fails at the tick in which an accepted job's last copy goes.
+    /// Lets time pass, and fails at the tick in which no majority has an accepted job.
     fn watch(&mut self, time: Duration) -> Result<()> {
         let end = self.net.now + time;
         while self.net.now < end {
             self.run_until(self.net.now + TICK)?;
-            let up = (0..GATEWAYS).filter(|it| self.net.is_running(Node::Gateway(*it)));
-            let is_kept = |intent| up.clone().any(|it| self.gateways[it].machine.keeps(intent));
-            let lost = self.oracle.promised.open().find(|it| !is_kept(it));
-            ensure!(lost.is_none(), "at {:?} nobody has {lost:?}", self.net.now);
+            let ids = Vec::from_iter(self.oracle.promised.open().map(Intent::id));
+            let mut whole = 0;
+            for replica in &mut self.replicas {
+                whole += usize::from(replica.jobs.get(&ids)?.jobs.len() == ids.len());
+            }
+            let now = self.net.now;
+            ensure!(
+                2 * whole > self.replicas.len(),
+                "at {now:?} only {whole} have every job"
+            );
         }
         Ok(())
     }

@@ -32,6 +32,10 @@ impl World {
                 self.net.note(node, "blackouts");
                 nodes.into_iter().for_each(|node| self.crash(node, lasts));
             }
+            21 if rng.random_bool(0.5) => {
+                self.net.note(node, "losses of every gateway");
+                (0..self.gateways.len()).for_each(|it| self.crash(Node::Gateway(it), lasts));
+            }
             // Blocks stretch while the pool is silent.
             19 if rng.random_bool(0.5) => {
                 let provers = (0..self.provers.len()).map(Node::Prover);
@@ -252,10 +256,12 @@ impl World {
             0 => {
                 self.net.note(node, "replicas rolled back");
                 disk.roll_back()?;
+                self.oracle.promised.disk_was_lost(index);
             }
             1 => {
                 self.net.note(node, "replicas wiped");
                 disk.wipe()?;
+                self.oracle.promised.disk_was_lost(index);
                 let peer = self.replicas.choose(&mut self.net.rng);
                 if let Some(files) = peer.and_then(Replica::checkpoint_files) {
                     self.net.note(node, "checkpoints taken from a peer");

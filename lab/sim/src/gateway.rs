@@ -1,7 +1,8 @@
 //! Carries out what a gateway's machine and its router of jobs ask for.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use std::{cell::Cell, rc::Rc};
 
 use anyhow::Result;
 use rand::prelude::*;
@@ -10,7 +11,8 @@ use tally_gateway_machine::{
     self as machine, Config, Output, Probed, Read, ReadKind, Slice, StreamId, limits::TICK,
 };
 use tally_pool_link::Router;
-use tally_protocol::{Grant, SigningKey};
+use tally_protocol::{Grant, IntentId, Run, SigningKey};
+use tally_timing::SLOWEST_ANSWER;
 
 use crate::door::Caller;
 use crate::network::{Kind, LinkId, Network, Node};
@@ -21,6 +23,7 @@ use crate::world::World;
 pub struct Gateway {
     pub machine: machine::Gateway<Caller>,
     pub router: Router,
+    run: Run,
     /// By dispatcher.
     pub pool_links: BTreeMap<usize, LinkId>,
     feed: (LinkId, StreamId),
@@ -36,12 +39,13 @@ impl Gateway {
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
             cores: 2,
-            run: net.now.as_micros() as u64 + 1,
+            run: ((net.now.as_micros() as u64 + 1) << 16) + index as u64,
             near_replicas: Vec::from_iter(
                 (0..setting.replicas()).filter(|it| setting.are_near(index, *it)),
             ),
         };
         Self {
+            run: config.run,
             machine: machine::Gateway::new(epoch + net.now, config),
             router: Router::default(),
             pool_links: BTreeMap::new(),
@@ -138,6 +142,29 @@ impl World {
         }
     }
 
+    /// The machine is told once: of the answer that the result is called with, or that none came in time.
+    fn await_answer<T: 'static, Tell>(
+        &mut self,
+        index: usize,
+        longest: Duration,
+        tell: Tell,
+    ) -> impl FnOnce(&mut World, T) -> Result<()> + use<T, Tell>
+    where
+        Tell: FnOnce(&mut machine::Gateway<Caller>, Instant, Option<T>) + 'static,
+    {
+        let run = self.gateways[index].run;
+        let tell = Rc::new(Cell::new(Some(tell)));
+        let end = move |world: &mut World, answer| match tell.take() {
+            Some(tell) if world.gateways[index].run == run => {
+                world.tell_gateway(index, |it, now| tell(it, now, answer))
+            }
+            _ => Ok(()),
+        };
+        let late = end.clone();
+        (self.net).after(Node::Gateway(index), longest, move |it| late(it, None));
+        move |world, answer| end(world, Some(answer))
+    }
+
     fn carry_out(&mut self, index: usize, output: Output<Caller>) -> Result<()> {
         let node = Node::Gateway(index);
         let ended = move |stream| {
@@ -202,6 +229,30 @@ impl World {
                 let link = (self.net).open(node, Node::Replica(replica), SILENCE, ended(stream));
                 self.gateways[index].offers = (link, stream);
                 self.open_stream(node, replica, link);
+            }
+            Output::PutJobs {
+                serial,
+                replicas,
+                bundle,
+            } => {
+                for replica in replicas {
+                    let end =
+                        self.await_answer(index, 2 * SLOWEST_ANSWER, move |it, _, is_stored| {
+                            it.handle_jobs_stored(serial, is_stored == Some(true))
+                        });
+                    self.put_jobs((node, replica), bundle.clone(), end);
+                }
+            }
+            Output::GetJobs {
+                serial,
+                replica,
+                ids,
+            } => {
+                let end = self.await_answer(index, SLOWEST_ANSWER, move |it, now, found| {
+                    it.handle_jobs_found(now, serial, found)
+                });
+                let ids = ids.ids.as_chunks().0.iter().copied().map(IntentId);
+                self.get_jobs((node, replica), ids.collect(), end);
             }
             Output::Offer(offered) => self.offer(node, self.gateways[index].offers.0, offered),
         }

@@ -75,7 +75,7 @@ impl Oracle {
             auditor: Auditor::new(setting.keyring().clone(), setting.funded.clone())?,
             committed_at: HashMap::new(),
             said_never: HashSet::new(),
-            promised: Promised::default(),
+            promised: Promised::new(setting.replicas()),
             attempts: HashMap::new(),
             carried: HashMap::new(),
             rejected: HashMap::new(),
@@ -227,7 +227,7 @@ impl Oracle {
             header.clock_ms, header.transaction_count
         ));
         self.check_times(net.now, header)?;
-        self.promised.clock_ms = header.clock_ms;
+        (self.promised.height, self.promised.clock_ms) = (height, header.clock_ms);
         if self.clock.check(header, close_index)? {
             net.note(replica, "leaps of the chain clock");
         }
@@ -275,6 +275,7 @@ impl Oracle {
                 );
             }
         }
+        self.promised.follow(&applied.reservations.accounts)?;
         self.auditor.check(&block)?;
         let report = self.report();
         ensure!(
@@ -375,7 +376,7 @@ impl Oracle {
                     at > tip.header.height,
                     "P8: a server called a committed transaction accepted"
                 ),
-                None => self.promised.accepted(id),
+                None => self.promised.accepted(id, tip.header.height)?,
             },
         }
         Ok(())

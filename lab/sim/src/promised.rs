@@ -1,16 +1,38 @@
 //! What gateways have called accepted, and whether anything has released them from that since.
+//!
+//! An accepted payment commits unless its owner cancels it, the ledger bars it or its time ends. So it
+//! is reserved when a phone hears of it, every block keeps that reservation, and in the end it has committed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
-use anyhow::{Result, bail};
-use tally_protocol::{AccountId, Hash, Intent, IntentId};
+use anyhow::{Result, bail, ensure};
+use tally_api::MAX_WAIT_MS;
+use tally_protocol::{AccountId, AccountReservations, Hash, Intent, IntentId};
+
+use crate::{network::Node, world::World};
+
+/// A gateway reckons a patience from its own tip, which may be this old.
+const PATIENCE_SLACK_MS: u64 = 3000;
 
 struct Built {
     intent: Intent,
-    /// The numbers of the first and the last call that brought it to a gateway.
-    calls: Option<[u64; 2]>,
+    first_call: Option<FirstCall>,
+    /// The chain's when a gateway was last sent it.
+    last_height: Option<u64>,
+    /// The blocks that granted each of its reservations, and that ended it.
+    grants: Vec<(u64, Option<u64>)>,
     /// No gateway can help a note that its other party took, or an operator's control.
     was_barred: bool,
+}
+
+#[derive(Clone, Copy)]
+struct FirstCall {
+    patience_ends_ms: u64,
+    /// How many disks had been lost by then.
+    losses: usize,
 }
 
 #[derive(Default)]
@@ -22,33 +44,89 @@ pub struct Promised {
     /// With the chain clock of its block.
     committed: HashMap<(AccountId, u64), (usize, u64)>,
     accepted: BTreeSet<usize>,
-    calls: u64,
+    reserved: HashMap<AccountId, Vec<usize>>,
+    replicas: usize,
+    /// The replicas that were wiped or rolled back, in order.
+    lost_disks: Vec<usize>,
+    pub height: u64,
     pub clock_ms: u64,
     /// How many have committed after they were accepted.
     pub kept: u64,
 }
 
 impl Promised {
+    pub fn new(replicas: usize) -> Self {
+        Self {
+            replicas,
+            ..Self::default()
+        }
+    }
+
     pub fn built(&mut self, intent: &Intent) {
         self.by_id.insert(intent.id(), self.built.len());
         (self.by_new_state).insert(intent.new_commitment(), self.built.len());
         self.built.push(Built {
             intent: intent.clone(),
-            calls: None,
+            first_call: None,
+            last_height: None,
+            grants: Vec::new(),
             was_barred: false,
         });
     }
 
     /// A gateway has been sent it, or the rogue puts it in the log.
-    pub fn arrived(&mut self, id: IntentId) {
-        self.calls += 1;
+    pub fn arrived(&mut self, id: IntentId, patience_ms: u32) {
         if let Some(&place) = self.by_id.get(&id) {
-            self.built[place].calls.get_or_insert([self.calls; 2])[1] = self.calls;
+            let patience_ms = Some(patience_ms)
+                .filter(|it| *it > 0)
+                .unwrap_or(MAX_WAIT_MS);
+            self.built[place].last_height = Some(self.height);
+            self.built[place].first_call.get_or_insert(FirstCall {
+                patience_ends_ms: self.clock_ms + u64::from(patience_ms),
+                losses: self.lost_disks.len(),
+            });
         }
     }
 
-    pub fn accepted(&mut self, id: IntentId) {
-        self.accepted.extend(self.by_id.get(&id));
+    pub fn disk_was_lost(&mut self, replica: usize) {
+        self.lost_disks.push(replica);
+    }
+
+    /// A gateway has said so under the block at `height`.
+    pub fn accepted(&mut self, id: IntentId, height: u64) -> Result<()> {
+        let Some(&place) = self.by_id.get(&id) else {
+            return Ok(());
+        };
+        let Built { intent, grants, .. } = &self.built[place];
+        let stood =
+            |(from, to): &(u64, Option<u64>)| *from <= height && to.is_none_or(|it| height < it);
+        ensure!(
+            grants.iter().any(stood),
+            "block {height} reserves nothing for an accepted payment: {intent:?}"
+        );
+        self.accepted.insert(place);
+        Ok(())
+    }
+
+    /// Takes a block's changes to the reservations, after its transactions.
+    pub fn follow(&mut self, changed: &[Arc<AccountReservations>]) -> Result<()> {
+        for it in changed {
+            let places = it.chain.iter().filter_map(|it| self.by_id.get(&it.intent));
+            let new = Vec::from_iter(places.copied());
+            let old = (self.reserved.insert(it.account, new.clone())).unwrap_or_default();
+            for &place in new.iter().filter(|it| !old.contains(it)) {
+                self.built[place].grants.push((self.height, None));
+            }
+            for &place in old.iter().filter(|it| !new.contains(it)) {
+                let grant = self.built[place].grants.last_mut();
+                grant.expect("it was granted").1 = Some(self.height);
+                let may_end = |it| self.is_excused(it) || self.is_out_of_patience(it);
+                if self.accepted.contains(&place) && !self.line(place).any(may_end) {
+                    return self.fail(place, "has lost its reservation");
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn barred(&mut self, id: IntentId) {
@@ -83,29 +161,51 @@ impl Promised {
     /// Every accepted payment has committed, or has met one of the promise's stated limits.
     pub fn check_kept(&self) -> Result<()> {
         let is_owed = |it: &&usize| !self.line(**it).any(|it| self.is_excused(it));
-        let Some(&place) = self.accepted.iter().find(is_owed) else {
-            return Ok(());
-        };
-        let (intent, calls) = (&self.built[place].intent, self.built[place].calls);
+        let owed = self.accepted.iter().find(is_owed);
+        owed.map_or(Ok(()), |place| self.fail(*place, "has not committed"))
+    }
+
+    fn fail(&self, place: usize, what: &str) -> Result<()> {
+        let Built { intent, grants, .. } = &self.built[place];
         match self.line(place).find_map(|it| self.winner(it)) {
             Some((rival, clock_ms)) => bail!(
-                "an earlier rival beat an accepted payment at {clock_ms} ms: {:?} beat {intent:?}",
+                "a rival beat an accepted payment at {clock_ms} ms: {:?} beat {intent:?}",
                 self.built[rival].intent
             ),
-            None => bail!("an accepted payment has not committed: {intent:?}, of calls {calls:?}"),
+            None => bail!("an accepted payment {what}: {intent:?}, reserved in blocks {grants:?}"),
         }
     }
 
-    /// Its deadline came first, or a rival that was sent after it, or the ledger barred it.
+    /// Its deadline came first, or a cancel that was sent after the grant, or the ledger barred it. Or most
+    /// replicas have lost their disks since it came, which only the simulation's own log outlives.
     fn is_excused(&self, place: usize) -> bool {
         let (own, winner) = (&self.built[place], self.winner(place));
-        let came_later = |(rival, _): (usize, u64)| {
-            self.built[rival].calls.map(|[_, last]| last) > own.calls.map(|[first, _]| first)
+        let is_cancel = |(rival, _): (usize, u64)| {
+            let rival = &self.built[rival];
+            let is_later = |(granted_at, _): &(u64, _)| rival.last_height >= Some(*granted_at);
+            rival.intent.may_pass_reservation() && own.grants.first().is_some_and(is_later)
         };
         let decided = (self.committed).get(&(own.intent.account(), own.intent.nonce()));
         let is_late = own.intent.deadline() <= decided.map_or(self.clock_ms, |(_, at)| *at);
         let has_committed = decided.is_some() && winner.is_none();
-        !has_committed && (is_late || own.was_barred || winner.is_some_and(came_later))
+        let losses = own
+            .first_call
+            .map_or(&[][..], |it| &self.lost_disks[it.losses..]);
+        let is_lost = 2 * BTreeSet::from_iter(losses).len() > self.replicas;
+        !has_committed && (is_late || own.was_barred || is_lost || winner.is_some_and(is_cancel))
+    }
+
+    fn is_out_of_patience(&self, place: usize) -> bool {
+        let own = &self.built[place];
+        let is_over = |it: FirstCall| it.patience_ends_ms < self.clock_ms + PATIENCE_SLACK_MS;
+        let slot = (own.intent.account(), own.intent.nonce());
+        own.first_call.is_some_and(is_over) && !self.committed.contains_key(&slot)
+    }
+
+    /// Those that were accepted, and are still reserved.
+    fn standing(&self) -> impl Iterator<Item = &Built> {
+        let accepted = self.accepted.iter().map(|it| &self.built[*it]);
+        accepted.filter(|it| it.grants.last().is_some_and(|(_, ended)| ended.is_none()))
     }
 
     /// A rival that was built later has taken its nonce or an ancestor's. An earlier one is no excuse.
@@ -124,5 +224,28 @@ impl Promised {
     fn line(&self, place: usize) -> impl Iterator<Item = usize> {
         let parent = |it: &usize| (self.by_new_state).get(&self.built[*it].intent.old_commitment());
         std::iter::successors(Some(place), move |it| parent(it).copied())
+    }
+}
+
+impl World {
+    /// Call it when gateways have had time to adopt. One whose deadline is near may have been dropped.
+    pub fn check_promises_are_run(&self) -> Result<()> {
+        let up = (0..self.gateways.len()).filter(|it| {
+            let node = Node::Gateway(*it);
+            self.net.is_running(node) && !self.net.cuts.contains(&(node, Node::Replica(0)))
+        });
+        let promised = &self.oracle.promised;
+        for Built { intent, .. } in promised.standing() {
+            let place = promised.by_id[&intent.id()];
+            let may_end = |it| promised.is_excused(it) || promised.is_out_of_patience(it);
+            let is_run = up.clone().any(|it| self.gateways[it].machine.keeps(intent));
+            if !is_run
+                && intent.deadline() > promised.clock_ms + PATIENCE_SLACK_MS
+                && !promised.line(place).any(may_end)
+            {
+                return promised.fail(place, "is at no gateway");
+            }
+        }
+        Ok(())
     }
 }

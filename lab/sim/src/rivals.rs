@@ -13,7 +13,7 @@ use tally_protocol::{Grant, Hash, Nullifier, Reference, SigningKey, Transaction,
 use crate::device::Question;
 use crate::network::{Network, Node};
 use crate::setting::{Setting, millis, pick};
-use crate::world::{PROMISING, STORM, Summary, TICK, World};
+use crate::world::{ADOPTED_AFTER_A_STORM, PROMISING, STORM, Summary, TICK, World};
 
 /// With their chains, they ask for a little more than one prover can do.
 const ACCOUNTS: usize = 350;
@@ -120,7 +120,8 @@ impl World {
     /// Returns how long it took until every promise was kept, and nothing was left of any job.
     fn drain(&mut self) -> Result<Duration> {
         let healed = self.net.now;
-        self.run_until(healed + Duration::from_secs(15))?;
+        self.run_until(healed + ADOPTED_AFTER_A_STORM)?;
+        self.check_promises_are_run()?;
         while self.check_at_rest().is_err() && self.net.now < healed + DRAINED_WITHIN {
             // The storm may have revoked the only prover's key.
             if (self.net.now - healed).as_secs() == 15 {
@@ -135,7 +136,7 @@ impl World {
         self.oracle.promised.check_kept()?;
         for (index, it) in self.gateways.iter().enumerate() {
             let figures = it.machine.figures(self.epoch + self.net.now);
-            let left = figures.jobs;
+            let left = figures.jobs + figures.debts;
             ensure!(left == 0, "gateway {index} still has {left} jobs");
         }
         Ok(())

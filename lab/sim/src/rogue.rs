@@ -134,7 +134,7 @@ impl World {
             transactions.push(Transaction { intent, reference });
         }
         for transaction in transactions {
-            self.oracle.promised.arrived(transaction.intent.id());
+            self.oracle.promised.arrived(transaction.intent.id(), 0);
             let proof = rogue.prover.prove(transaction.id(), Effort::Timer);
             let proved = self.setting.verifier.verify(transaction, &proof)?;
             let batch = rogue.batcher.fold([&proved])?;

@@ -36,6 +36,8 @@ pub const STORM: Duration = Duration::from_secs(45);
 pub const SETTLE_WITHIN: Duration = Duration::from_secs(90);
 /// By then every stray message has arrived, and the rogue has used every witness.
 const QUIET: Duration = Duration::from_secs(25);
+/// An election, a replica's start, and the 5 s in which jobs move.
+pub const ADOPTED_AFTER_A_STORM: Duration = Duration::from_secs(15);
 const CLAIM_EVERY: Duration = Duration::from_secs(3);
 
 /// What a run that kept every promise went through.
@@ -276,6 +278,9 @@ impl World {
                 ensure!(now < deadline, "P8, no progress: {late}");
             }
             if now >= next_claim {
+                if now >= healed + ADOPTED_AFTER_A_STORM {
+                    self.check_promises_are_run()?;
+                }
                 next_claim += CLAIM_EVERY;
                 // A watching wallet must find its notes by itself.
                 self.on_every_device(|it| _ = (!it.is_watching).then(|| it.wallet.claim()))?;

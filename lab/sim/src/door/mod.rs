@@ -135,7 +135,12 @@ impl World {
         let (network, request) = (self.setting.genesis().network(), &*caller.question.request);
         let call = Decoded::new(&network, request.clone(), VERSION.into())?;
         if let Call::Prove { intent, .. } | Call::Submit { intent, .. } = &request.call {
-            (self.oracle.promised).arrived(Intent::decode(&network, intent.clone())?.id());
+            let patience_ms = match request.call {
+                Call::Prove { patience_ms, .. } => patience_ms,
+                _ => 0,
+            };
+            let id = Intent::decode(&network, intent.clone())?.id();
+            self.oracle.promised.arrived(id, patience_ms);
         }
         self.tell_gateway(index, |it, now| it.handle_call(now, client, call, caller))
     }

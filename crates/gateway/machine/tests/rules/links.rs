@@ -5,10 +5,7 @@ use std::time::Duration;
 use tally_api::{Call, Cause};
 use tally_gateway_machine::FIRST_MIRROR;
 
-use crate::{
-    network::Network,
-    world::{Phone, World},
-};
+use crate::world::{Phone, World};
 
 fn read(world: &mut World) -> Phone {
     world.call(Call::Transactions {
@@ -24,49 +21,49 @@ fn cut_replicas(world: &mut World, is_cut: bool) {
 
 #[test]
 fn a_gateway_that_reaches_only_a_mirror_sends_readers_away_until_a_replica_answers() {
-    let mut network = Network::new(&[0, 1]);
-    let world = &mut network.worlds[0];
+    let mut world = World::new();
+    world.pool.is_all_in_reach = true;
     world.gateway.set_mirrors(world.now, &[FIRST_MIRROR]);
-    network.run(3000);
-    cut_replicas(&mut network.worlds[0], true);
-    network.run(1000);
-    let phone = read(&mut network.worlds[0]);
-    network.run(1000);
+    world.run(3000);
+    cut_replicas(&mut world, true);
+    world.run(1000);
+    let phone = read(&mut world);
+    world.run(1000);
     assert_eq!(phone.cause(), Cause::Unavailable);
 
-    cut_replicas(&mut network.worlds[0], false);
-    network.run(1000);
-    let phone = read(&mut network.worlds[0]);
-    network.run(500);
+    cut_replicas(&mut world, false);
+    world.run(1000);
+    let phone = read(&mut world);
+    world.run(500);
     assert!(phone.reply().is_ok());
 }
 
 #[test]
 fn a_gateway_that_starts_cut_off_sends_readers_away_until_a_replica_answers() {
-    let mut network = Network::new(&[0, 1]);
-    cut_replicas(&mut network.worlds[0], true);
-    network.restart(0);
-    let phone = read(&mut network.worlds[0]);
-    network.run(2000);
+    let mut world = World::new();
+    world.pool.is_all_in_reach = true;
+    cut_replicas(&mut world, true);
+    world.restart();
+    let phone = read(&mut world);
+    world.run(2000);
     assert_eq!(phone.cause(), Cause::Unavailable);
 
-    cut_replicas(&mut network.worlds[0], false);
-    network.run(1000);
-    let phone = read(&mut network.worlds[0]);
-    network.run(500);
+    cut_replicas(&mut world, false);
+    world.run(1000);
+    let phone = read(&mut world);
+    world.run(500);
     assert!(phone.reply().is_ok());
 }
 
 #[test]
 fn a_gateway_that_starts_in_an_outage_that_all_share_keeps_its_readers() {
-    let mut network = Network::new(&[0, 1]);
-    for world in &mut network.worlds {
-        world.makes_blocks = false;
-        cut_replicas(world, true);
-    }
-    network.restart(0);
-    let phone = read(&mut network.worlds[0]);
-    network.run(5000);
+    let mut world = World::new();
+    world.pool.is_all_in_reach = true;
+    world.makes_blocks = false;
+    cut_replicas(&mut world, true);
+    world.restart();
+    let phone = read(&mut world);
+    world.run(5000);
     assert!(phone.waits());
 }
 

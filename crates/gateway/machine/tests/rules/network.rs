@@ -1,153 +1,109 @@
-//! Gateways that stand by for each other. Each has a ledger of its own here, so a commit shows which
-//! gateway did the work.
+//! Gateways that share one ledger. Each has a pool of its own, so a proof shows which did the work.
 
 use std::time::Duration;
 
-use tally_api::pb::{RosterEntries, RosterEntry};
-use tally_gateway_machine::{RosterAnswer, limits::ROSTER_PERIOD};
-use tally_protocol::{Charter, Directive, Intent};
+use tally_protocol::{Intent, testing::TestNetwork};
 
-use crate::world::{STRAYS_MS, World};
+use crate::world::{BLOCK, GRANT_MS, World};
 
 pub const QUEUE: Duration = Duration::from_secs(10);
+/// A gateway's jobs are at another by then, once it is gone or cannot finish them.
+pub const MOVED_MS: u64 = 3000;
+const STEP_MS: u64 = 5;
 
 pub struct Network {
-    pub worlds: Vec<World>,
-    zones: Vec<u8>,
-    called_ms: Vec<u64>,
-    had_promises: Vec<bool>,
-    /// When the replicas last started.
-    pub rosters_ms: u64,
+    worlds: Vec<World>,
+    /// The one that has the ledger just now.
+    holder: usize,
+    clock_ms: u64,
+    pub makes_blocks: bool,
     /// They neither run nor hear.
     pub stopped: Vec<usize>,
-    /// Bulletins from the first to the second are lost.
-    pub cuts: Vec<(usize, usize)>,
 }
 
 impl Network {
-    pub fn new(zones: &[u8]) -> Self {
-        let mut network = Self {
-            worlds: zones.iter().map(|_| World::new()).collect(),
-            zones: zones.to_vec(),
-            called_ms: vec![0; zones.len()],
-            had_promises: vec![false; zones.len()],
-            rosters_ms: 0,
-            stopped: Vec::new(),
-            cuts: Vec::new(),
+    pub fn new(gateways: usize) -> Self {
+        let start = |run| {
+            let mut world = World::of_run(TestNetwork::default(), run as u64);
+            (world.pool.wait, world.pool.is_all_in_reach) = (QUEUE, true);
+            world.gateways = gateways.max(2) as u32;
+            world
         };
-        for index in 0..zones.len() {
-            network.worlds[index].pool.wait = QUEUE;
-            network.meet(index);
-        }
-        network.run(STRAYS_MS + 300);
+        let mut network = Self {
+            worlds: (1..=gateways).map(start).collect(),
+            holder: 0,
+            clock_ms: 0,
+            makes_blocks: true,
+            stopped: Vec::new(),
+        };
+        network.run(5000);
         network
     }
 
-    pub fn meet(&mut self, index: usize) {
-        let world = &mut self.worlds[index];
-        for (peer, zone) in (0..).zip(&self.zones).filter(|it| it.0 != index as u32) {
-            (world.gateway).meet(world.now, peer, *zone == self.zones[index]);
+    pub fn at(&mut self, gateway: usize) -> &mut World {
+        if let Ok([old, new]) = self.worlds.get_disjoint_mut([self.holder, gateway]) {
+            std::mem::swap(&mut old.ledger, &mut new.ledger);
         }
-    }
-
-    /// The replicas hear from every gateway that runs and reaches them, and tell it of the others.
-    fn call_roster(&mut self, from: usize) {
-        let now = self.worlds[from].clock_ms();
-        let is_cut = self.worlds[from].replicas.iter().all(|it| it.is_cut);
-        let is_due = self.called_ms[from] + ROSTER_PERIOD.as_millis() as u64 <= now;
-        if is_due && !is_cut && !self.stopped.contains(&from) {
-            self.called_ms[from] = now;
-            self.had_promises[from] = self.worlds[from].figures().has_promises;
-            let entries = (0..).zip(&self.called_ms).map(|(gateway, at)| RosterEntry {
-                gateway,
-                silent_ms: Some(now.saturating_sub(*at) as u32),
-                has_promises: self.had_promises[gateway as usize],
-                ..RosterEntry::default()
-            });
-            let running_ms = Some((now - self.rosters_ms) as u32);
-            let roster = RosterEntries {
-                entries: entries.filter(|it| it.silent_ms <= running_ms).collect(),
-                former: Vec::new(),
-                running_ms,
-            };
-            let world = &mut self.worlds[from];
-            for replica in (0..3).filter(|it| !world.replicas[*it].is_cut) {
-                let answer = RosterAnswer {
-                    replica,
-                    asked: world.now,
-                    roster: roster.clone(),
-                };
-                world.gateway.handle_roster(world.now, &answer);
-            }
-        }
+        self.holder = gateway;
+        &mut self.worlds[gateway]
     }
 
     pub fn run(&mut self, ms: u64) {
-        let count = self.zones.len();
-        for from in (0..ms.div_ceil(5)).flat_map(|_| 0..count) {
-            self.call_roster(from);
-            match self.stopped.contains(&from) {
-                true => self.worlds[from].freeze(5),
-                false => self.worlds[from].run(5),
+        for _ in 0..ms.div_ceil(STEP_MS) {
+            self.clock_ms += STEP_MS;
+            if self.makes_blocks && self.clock_ms.is_multiple_of(BLOCK.as_millis() as u64) {
+                self.worlds[self.holder].ledger.close(self.clock_ms);
             }
-            for (to, bulletin) in std::mem::take(&mut self.worlds[from].bulletins) {
-                let to = to as usize;
-                if let Some(world) = self.worlds.get_mut(to)
-                    && !self.stopped.contains(&to)
-                    && !self.cuts.contains(&(from, to))
-                {
-                    (world.gateway).handle_bulletin(world.now, from as u32, bulletin);
+            for gateway in 0..self.worlds.len() {
+                match self.stopped.contains(&gateway) {
+                    true => self.at(gateway).freeze(STEP_MS),
+                    false => self.at(gateway).run(STEP_MS),
                 }
             }
         }
     }
 
-    pub fn restart(&mut self, gateway: usize) {
-        self.worlds[gateway].restart();
-        self.meet(gateway);
+    pub fn cut_from_replicas(&mut self, gateway: usize, is_cut: bool) {
+        (self.at(gateway).replicas.iter_mut()).for_each(|it| it.is_cut = is_cut);
     }
 
-    /// A restart with an empty disk.
-    pub fn replace(&mut self, gateway: usize) {
-        self.worlds[gateway].journal.clear();
-        self.restart(gateway);
-    }
-
-    pub fn revoke(&mut self, gateway: usize) {
-        for keys in self.worlds.iter().map(|it| &it.ledger.network) {
-            let mut charter = Charter::clone(&keys.keyring().keys());
-            charter.serial += 1;
-            charter.retire(format!("gateway-{gateway}"));
-            let charter = Directive::Charter(charter.into());
-            let signed = charter.sign(&keys.genesis.network(), &keys.authority);
-            assert!(keys.keyring().adopt(&signed.to_charter().unwrap()).unwrap());
-        }
-    }
-
-    /// Through gateway 0, by phones that leave at "accepted". A claim is promised only with its payment.
-    pub fn accept(&mut self, intents: &[Intent]) {
-        let phones: Vec<_> = intents.iter().map(|it| self.worlds[0].prove(it)).collect();
-        self.run(100);
+    /// By phones that leave at "accepted". A claim is promised only with its payment.
+    pub fn accept(&mut self, gateway: usize, intents: &[Intent]) {
+        let phones = Vec::from_iter(intents.iter().map(|it| self.at(gateway).prove(it)));
+        self.run(GRANT_MS + BLOCK.as_millis() as u64);
         for (phone, intent) in phones.iter().zip(intents) {
             assert!((intent.is_claim() && phone.is_only_queued()) || phone.is_accepted());
         }
     }
 
-    /// Until a gateway that has just vanished is found gone, and all that it sent is too old.
-    pub fn outwait_strays(&mut self) {
-        self.run(2000 + STRAYS_MS);
-    }
-
     pub fn payments(&self, count: u32) -> Vec<Intent> {
-        (0..count).map(|it| self.worlds[0].first(it)).collect()
+        let world = &self.worlds[0];
+        (0..count)
+            .map(|it| world.paying(&world.first(it)))
+            .collect()
     }
 
-    pub fn committed(&self, gateway: usize, intents: &[Intent]) -> usize {
-        let ledger = &self.worlds[gateway].ledger;
-        intents.iter().filter_map(|it| ledger.height_of(it)).count()
+    pub fn committed(&self, intents: &[Intent]) -> usize {
+        let ledger = &self.worlds[self.holder].ledger;
+        let has_reached = |it: &&Intent| {
+            (ledger.accounts.get(&it.account())).is_some_and(|leaf| {
+                leaf.commitment == it.new_commitment() || ledger.height_of(it).is_some()
+            })
+        };
+        intents.iter().filter(has_reached).count()
     }
 
-    pub fn dormant(&self) -> Vec<usize> {
-        (self.worlds.iter().map(|it| it.figures().dormant_jobs)).collect()
+    pub fn reservations(&self) -> usize {
+        self.worlds[self.holder].ledger.reservations.len()
+    }
+
+    /// By gateway, with those that it is still fetching.
+    pub fn jobs(&self) -> Vec<usize> {
+        let figures = self.worlds.iter().map(World::figures);
+        figures.map(|it| it.jobs + it.debts).collect()
+    }
+
+    pub fn proofs(&self) -> usize {
+        self.worlds.iter().map(|it| it.pool.proofs).sum()
     }
 }

@@ -7,10 +7,11 @@ use tally_gateway_machine::Unfit;
 
 use crate::{network::Network, world::World};
 
-fn calm_network() -> Network {
-    let mut network = Network::new(&[0, 1, 2]);
-    (network.worlds.iter_mut()).for_each(|it| it.pool.wait = Duration::ZERO);
-    network
+fn in_reach_of_the_pool() -> World {
+    let mut world = World::new();
+    world.pool.is_all_in_reach = true;
+    world.run(200);
+    world
 }
 
 /// Blocks are made while a majority of the replicas is up.
@@ -24,17 +25,17 @@ fn keep_replicas_up(world: &mut World, count: usize) {
 #[test]
 fn whoever_waits_for_an_outcome_stays_through_an_outage_of_any_length() {
     for survivors in [0, 1] {
-        let mut network = calm_network();
-        (network.worlds.iter_mut()).for_each(|it| keep_replicas_up(it, survivors));
-        let intent = network.worlds[0].first(1);
-        network.worlds[0].prove(&intent);
-        let waiting = network.worlds[0].await_outcome(&intent, 600_000);
-        network.run(45_000);
+        let mut world = in_reach_of_the_pool();
+        keep_replicas_up(&mut world, survivors);
+        let intent = world.first(1);
+        world.prove(&intent);
+        let waiting = world.await_outcome(&intent, 600_000);
+        world.run(45_000);
         assert!(waiting.waits());
-        assert!(network.worlds[0].figures().shared_delay > Duration::from_secs(44));
-        (network.worlds.iter_mut()).for_each(|it| keep_replicas_up(it, 3));
-        network.run(1000);
-        network.worlds[0].receipt(&waiting, &intent);
+        assert!(world.figures().shared_delay > Duration::from_secs(44));
+        keep_replicas_up(&mut world, 3);
+        world.run(1000);
+        world.receipt(&waiting, &intent);
     }
 }
 
@@ -55,62 +56,82 @@ fn the_blocks_on_both_sides_of_an_outage_do_not_show_that_only_others_can_store(
 
 #[test]
 fn late_in_an_outage_a_payment_is_told_within_a_second_that_it_is_queued() {
-    let mut network = calm_network();
-    (network.worlds.iter_mut()).for_each(|it| keep_replicas_up(it, 0));
-    network.run(25_000);
-    let world = &mut network.worlds[0];
+    let mut world = in_reach_of_the_pool();
+    keep_replicas_up(&mut world, 0);
+    world.run(25_000);
     let sender = world.prove(&world.first(1));
-    network.run(1100);
+    world.run(1100);
     assert!(sender.reply().unwrap_err().is_queued);
 }
 
 #[test]
-fn a_read_that_outwaits_an_outage_is_sent_on_only_if_a_gateway_is_out_of_hearing() {
-    for (cuts, cause) in [
-        (vec![], Cause::Overloaded),
-        (vec![(1, 0)], Cause::Unavailable),
-    ] {
-        let mut network = calm_network();
-        network.cuts = cuts;
-        (network.worlds.iter_mut()).for_each(|it| keep_replicas_up(it, 0));
-        let world = &mut network.worlds[0];
+fn a_read_that_outwaits_an_outage_is_sent_on_only_if_most_dispatchers_are_out_of_reach() {
+    for (is_all_in_reach, cause) in [(true, Cause::Overloaded), (false, Cause::Unavailable)] {
+        let mut world = World::new();
+        world.pool.is_all_in_reach = is_all_in_reach;
+        keep_replicas_up(&mut world, 0);
         let reader = world.call(Call::Account(world.first(1).account()));
-        network.run(7900);
+        world.run(7900);
         assert!(reader.waits());
-        network.run(300);
+        world.run(300);
         assert_eq!(reader.cause(), cause);
     }
 }
 
 #[test]
-fn payments_wait_where_they_are_while_no_gateway_reaches_the_pool() {
-    for replicas in [3, 0] {
-        let mut network = calm_network();
-        for world in &mut network.worlds {
-            world.pool.is_unreachable = true;
-            keep_replicas_up(world, replicas);
+fn a_zone_that_is_cut_off_with_its_dispatcher_lets_readers_go_and_an_outage_keeps_them() {
+    for is_partition in [true, false] {
+        let mut world = in_reach_of_the_pool();
+        // Dispatchers that were lost earlier say nothing of where this fault is.
+        world.pool.is_all_in_reach = is_partition;
+        world.run(5000);
+        keep_replicas_up(&mut world, 0);
+        world.pool.is_all_in_reach = false;
+        let reader = world.call(Call::Account(world.first(1).account()));
+        world.run(1600);
+        match is_partition {
+            true => assert_eq!(reader.cause(), Cause::Unavailable),
+            false => assert!(reader.waits()),
         }
-        let senders = [1, 2].map(|account| {
-            let world = &mut network.worlds[0];
-            let sender = world.prove(&world.first(account));
-            network.run(3000);
-            sender
-        });
-        assert!(senders.iter().all(|it| it.reply().unwrap_err().is_queued));
-        assert_eq!(network.worlds[0].figures().jobs, 2);
+        world.pool.is_all_in_reach = true;
+        world.run(300);
+        assert_eq!(world.figures().unfit, None);
     }
 }
 
 #[test]
-fn a_gateway_that_hears_of_blocks_only_from_its_peers_sends_its_callers_to_them() {
-    let mut network = calm_network();
-    let world = &mut network.worlds[0];
-    keep_replicas_up(world, 0);
+fn payments_wait_where_they_are_while_the_leader_says_that_no_gateway_reaches_the_pool() {
+    let mut network = Network::new(3);
+    (0..3).for_each(|it| network.at(it).pool.is_unreachable = true);
+    let senders = [1, 2].map(|account| {
+        let world = network.at(0);
+        let sender = world.prove(&world.first(account));
+        network.run(3000);
+        sender
+    });
+    assert!(senders.iter().all(|it| it.reply().unwrap_err().is_queued));
+    assert_eq!(network.at(0).figures().jobs, 2);
+}
+
+#[test]
+fn a_gateway_that_reaches_neither_a_replica_nor_a_dispatcher_sends_its_callers_away() {
+    let mut world = in_reach_of_the_pool();
+    world.pool.is_unreachable = true;
+    keep_replicas_up(&mut world, 0);
+    let sender = world.prove(&world.first(1));
+    world.run(3000);
+    assert_eq!(sender.cause(), Cause::Unavailable);
+}
+
+#[test]
+fn a_gateway_that_hears_of_blocks_only_from_the_pool_sends_its_callers_away() {
+    let mut world = in_reach_of_the_pool();
+    keep_replicas_up(&mut world, 0);
+    world.makes_blocks = true;
     let sender = world.submit(&world.first(1));
-    network.run(3600);
-    let unfit = network.worlds[0].figures().unfit;
+    world.run(3600);
     assert_eq!(
-        (sender.cause(), unfit),
+        (sender.cause(), world.figures().unfit),
         (Cause::Unavailable, Some(Unfit::CutOff))
     );
 }

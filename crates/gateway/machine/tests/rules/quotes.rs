@@ -5,10 +5,7 @@ use std::time::Duration;
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::{Intent, IntentFields, Output, Tag};
 
-use crate::{
-    standby::claiming,
-    world::{GOOD_WITNESS, Phone, World},
-};
+use crate::world::{GOOD_WITNESS, GRANT_MS, Phone, World};
 
 fn queue_of(seconds: u64) -> World {
     let mut world = World::new();
@@ -37,7 +34,7 @@ fn a_job_is_accepted_only_if_its_wait_ends_well_before_its_deadline_and_its_pati
             world.prove(&intents[0]),
             world.prove_with(&intents[1], GOOD_WITNESS, left_ms as u32),
         ];
-        world.run(100);
+        world.run(GRANT_MS);
         for (phone, intent) in phones.iter().zip(&intents) {
             let onlooker = world.await_outcome(intent, 0);
             world.run(10);
@@ -63,7 +60,7 @@ fn the_pool_is_told_the_patience_by_which_a_job_is_promised() {
     let intent = due_in(&world, &world.first(1), 70_000);
     let phones = [5000, 0].map(|patience_ms| {
         let phone = world.prove_with(&intent, GOOD_WITNESS, patience_ms);
-        world.run(100);
+        world.run(GRANT_MS);
         phone
     });
     still_queued(&phones[0]);
@@ -75,10 +72,10 @@ fn a_job_that_later_ones_may_pass_is_accepted_only_if_its_longest_wait_fits() {
     for (left_ms, is_promised) in [(70_000, false), (200_000, true)] {
         let mut world = queue_of(10);
         world.pool.longest_waits = [Duration::from_secs(100); 2];
-        let intents = [world.first(1), claiming(&world, &world.first(2), 1)];
+        let intents = [world.first(1), world.claiming(&world.first(2), 1)];
         let intents = intents.map(|it| due_in(&world, &it, left_ms));
         let phones = intents.each_ref().map(|it| world.prove(it));
-        world.run(100);
+        world.run(GRANT_MS);
         for (phone, intent) in phones.iter().zip(&intents) {
             match is_promised && !intent.is_claim() {
                 true => assert!(phone.is_accepted()),
@@ -95,13 +92,13 @@ fn a_payment_is_accepted_on_claims_that_could_not_be_promised_until_it_took_them
     let mut world = queue_of(10);
     world.pool.taken_along = 2;
     world.pool.longest_waits = [Duration::ZERO, Duration::from_secs(100)];
-    let first = due_in(&world, &claiming(&world, &world.first(1), 1), 70_000);
-    let second = due_in(&world, &claiming(&world, &world.child(&first), 2), 200_000);
+    let first = due_in(&world, &world.claiming(&world.first(1), 1), 70_000);
+    let second = due_in(&world, &world.claiming(&world.child(&first), 2), 200_000);
     let phones = [&first, &second].map(|it| world.prove(it));
-    world.run(100);
+    world.run(GRANT_MS);
     phones.iter().for_each(|it| _ = still_queued(it));
     let phone = world.prove(&due_in(&world, &world.child(&second), 70_000));
-    world.run(100);
+    world.run(GRANT_MS);
     assert!(phone.is_accepted() && world.pool.promised == 3);
 }
 
@@ -113,16 +110,16 @@ fn a_payment_on_many_claims_is_accepted_only_if_the_pool_has_taken_them_all_alon
         world.pool.taken_along = taken_along;
         let mut next = world.first(1);
         for note in 1..=8 {
-            let claim = due_in(&world, &claiming(&world, &next, note), 200_000);
+            let claim = due_in(&world, &world.claiming(&next, note), 200_000);
             world.prove(&claim);
             next = world.child(&claim);
         }
-        world.run(100);
+        world.run(GRANT_MS);
         let payment = due_in(&world, &next, 70_000);
         let phone = world.prove(&payment);
         world.run(2000);
         let again = world.prove(&payment);
-        world.run(100);
+        world.run(GRANT_MS);
         for phone in [phone, again] {
             match is_promised {
                 true => assert!(phone.is_accepted()),
@@ -140,10 +137,10 @@ fn nor_is_it_if_the_claim_just_below_it_has_no_quote() {
         let mut next = world.first(1);
         for note in 1..=8 {
             if top_is_proved && note == 8 {
-                world.run(100);
+                world.run(GRANT_MS);
                 world.pool.wait = Duration::ZERO;
             }
-            let claim = due_in(&world, &claiming(&world, &next, note), 200_000);
+            let claim = due_in(&world, &world.claiming(&next, note), 200_000);
             world.prove(&claim);
             next = world.child(&claim);
         }
@@ -164,7 +161,7 @@ fn a_job_is_not_accepted_if_one_below_it_may_be_too_late() {
     let first = due_in(&world, &world.first(1), 8000);
     let second = due_in(&world, &world.child(&first), 600_000);
     let phones = [&first, &second, &world.child(&second)].map(|it| world.prove(it));
-    world.run(100);
+    world.run(GRANT_MS);
     phones.iter().for_each(|it| _ = still_queued(it));
 }
 
@@ -182,7 +179,7 @@ fn a_job_that_has_waited_for_its_parent_is_not_accepted_before_the_pool_has_quot
         world.run(10);
         world.pool.wait = Duration::from_secs(10);
         world.resume_checks();
-        world.run(100);
+        world.run(GRANT_MS);
         match is_promised {
             true => assert!(phone.is_accepted()),
             false => assert!(still_queued(&phone).expected_wait_ms > 9000),
@@ -200,7 +197,7 @@ fn an_overdue_job_is_not_called_accepted_as_its_deadline_comes_and_goes() {
     assert!(phone.is_accepted());
     for _ in 0..40 {
         let onlooker = world.await_outcome(&intent, 0);
-        world.run(100);
+        world.run(GRANT_MS);
         assert!(!onlooker.is_accepted());
     }
 }
@@ -220,27 +217,15 @@ fn nobody_hears_accepted_after_20_s_with_no_block_even_from_a_gateway_that_has_r
         world.run(2000);
         let onlooker = world.await_outcome(&intent, 0);
         world.run(2000);
-        assert!(if restarts {
-            phone.is_only_queued()
-        } else {
-            phone.waits()
-        });
+        assert!(phone.waits());
         assert!(
             onlooker.reply().is_err() || onlooker.is_pending(),
             "{restarts}"
         );
         world.makes_blocks = true;
-        world.run(if restarts {
-            crate::world::STRAYS_MS
-        } else {
-            3000
-        });
-        let phone = if restarts {
-            world.prove(&intent)
-        } else {
-            phone
-        };
-        world.run(100);
+        world.run(3000);
+        let phone = world.prove(&intent);
+        world.run(GRANT_MS);
         assert!(phone.is_accepted());
     }
 }
@@ -253,6 +238,7 @@ fn a_payment_that_is_accepted_as_an_outage_begins_commits_unless_its_deadline_co
         world.pool.wait = Duration::from_secs(3);
         let intent = due_in(&world, &world.first(1), 16_000);
         let phone = world.prove(&intent);
+        world.run(GRANT_MS);
         world.makes_blocks = false;
         world.run(outage_ms);
         assert!(phone.is_accepted());
@@ -313,6 +299,6 @@ fn nothing_is_accepted_while_proved_jobs_queue_for_the_log() {
 
     world.pool.wait = Duration::from_secs(10);
     let phone = world.prove(&world.first(1000));
-    world.run(100);
+    world.run(GRANT_MS);
     assert!(phone.is_accepted());
 }

@@ -1,69 +1,284 @@
-//! "Accepted" is not said of a job that may lose its nonce, or that cannot be proved again.
+//! No rival takes an accepted payment's nonce, except a cancel that came after its reservation.
 
 use std::time::Duration;
 
-use tally_protocol::Intent;
+use tally_api::Cause;
+use tally_protocol::{CONTEST_MS, Intent, Nullifier};
 
 use crate::{
-    network::Network,
-    standby::claiming,
-    world::{GOOD_WITNESS, STRAYS_MS, World},
+    network::{MOVED_MS, Network, QUEUE},
+    world::{GOOD_WITNESS, World},
 };
 
-#[test]
-fn no_payment_is_accepted_while_its_rival_may_win_at_any_gateway() {
-    for gateway in 0..3 {
-        let mut network = Network::new(&[0, 1, 0]);
-        let first = network.payments(1);
-        network.accept(&first);
-        let world = &mut network.worlds[gateway];
-        let rival = world.rival(&first[0], 0);
-        let phones = [&rival, &world.child(&rival)].map(|it| world.prove(it));
-        network.run(5000);
-        assert!(phones.iter().all(|it| it.waits()), "{gateway}");
-    }
+/// A claim, another payment, a cancel and a veto, all for the nonce of `payment`.
+fn rivals(world: &World, payment: &Intent) -> [Intent; 4] {
+    let cancel = world.changed(&world.rival(payment, 1), |it| it.outputs.clear());
+    let veto = world.changed(&world.rival(&cancel, 2), |it| {
+        it.nullifiers = vec![Nullifier::of_veto(&payment.account(), payment.nonce())];
+    });
+    [
+        world.claiming(payment, 1),
+        world.rival(payment, 0),
+        cancel,
+        veto,
+    ]
 }
 
 #[test]
-fn an_earlier_rival_that_is_unchecked_at_a_peer_stands_until_it_proves_a_forgery() {
-    for (gateway, is_owners) in [(1, true), (2, true), (1, false), (2, false)] {
-        let mut network = Network::new(&[0, 1, 0]);
-        let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[gateway]);
-        let witness = if is_owners { GOOD_WITNESS } else { b"made up" };
-        world.pool.paused_checks = Some(Vec::new());
-        world.prove_with(&world.rival(&payment, 0), witness, 0);
-        network.run(100);
-        let phone = network.worlds[0].prove(&payment);
-        network.run(2000);
-        assert!(phone.waits(), "{gateway} {is_owners}");
-        network.worlds[gateway].resume_checks();
-        network.run(200);
-        match is_owners {
-            true => assert!(phone.waits()),
-            false => assert!(phone.is_accepted()),
+fn only_a_later_cancel_or_veto_takes_the_nonce_at_any_gateway_however_it_is_proved() {
+    for (kind, gateway) in (0..4).flat_map(|it| [(it, 0), (it, 1)]) {
+        for is_submitted in [false, true] {
+            let mut network = Network::new(2);
+            let payment = network.payments(1);
+            network.accept(0, &payment);
+            network.run(300);
+            let world = network.at(gateway);
+            let rival = [rivals(world, &payment[0])[kind].clone()];
+            world.pool.wait = Duration::ZERO;
+            let phone = match is_submitted {
+                true => world.submit(&rival[0]),
+                false => world.prove(&rival[0]),
+            };
+            network.run(11_000);
+            let (case, wins) = (format!("{kind} {gateway} {is_submitted}"), kind >= 2);
+            let commits = [&payment, &rival[..]].map(|it| network.committed(it) == 1);
+            assert_eq!(commits, [!wins, wins], "{case}");
+            assert!(!phone.was_promised(), "{case}");
+            // The loser has cost neither a proof nor room in the log.
+            assert_eq!(network.at(0).ledger.logged, 1, "{case}");
+            assert_eq!(
+                network.proofs(),
+                usize::from(!(wins && is_submitted)),
+                "{case}"
+            );
         }
     }
 }
 
 #[test]
-fn an_earlier_rival_that_waits_for_its_parent_at_a_peer_stands_until_it_is_dropped() {
-    let mut network = Network::new(&[0, 1]);
-    let chain = network.worlds[0].chain(1, 2);
-    let rival = network.worlds[1].rival(&chain[1], 0);
-    network.worlds[1].submit(&rival);
-    network.accept(&chain[..1]);
-    let phone = network.worlds[0].prove(&chain[1]);
-    network.run(2000);
-    assert!(phone.waits());
-    network.run(3000);
-    assert!(phone.is_accepted());
+fn no_earlier_rival_at_another_gateway_takes_the_nonce_whatever_that_gateway_goes_through() {
+    type Fault = fn(&mut Network, bool);
+    let faults: [Fault; 5] = [
+        |_, _| {},
+        |it, is_on| it.stopped = Vec::from_iter(is_on.then_some(1)),
+        |it, is_on| it.cut_from_replicas(1, is_on),
+        |it, is_on| it.at(1).feed_is_frozen = is_on,
+        |it, is_on| it.at(1).pool.paused_checks = is_on.then(Vec::new),
+    ];
+    for (case, fault) in faults.into_iter().enumerate() {
+        for (kind, lasts_ms) in (0..4).flat_map(|it| [(it, 900), (it, 3000), (it, 9000)]) {
+            let mut network = Network::new(2);
+            let payment = network.payments(1);
+            network.at(0).pool.wait = 2 * QUEUE;
+            let world = network.at(1);
+            let rival = rivals(world, &payment[0])[kind].clone();
+            world.pool.wait = Duration::from_millis(700);
+            world.prove(&rival).hang_up();
+            network.run(100);
+            fault(&mut network, true);
+            network.accept(0, &payment);
+            network.run(lasts_ms);
+            fault(&mut network, false);
+            network.run(21_000 - lasts_ms);
+            assert_eq!(network.committed(&payment), 1, "{case} {kind} {lasts_ms}");
+        }
+    }
 }
 
 #[test]
-fn a_later_rival_that_is_unchecked_at_the_same_gateway_stands_until_it_proves_a_forgery() {
+fn a_rival_that_has_left_for_the_log_wins_before_the_grant_or_not_at_all() {
+    let mut accepted = 0;
+    for (kind, delay_ms) in (0..4).flat_map(|it| (0..600).step_by(40).map(move |ms| (it, ms))) {
+        let mut network = Network::new(2);
+        let payment = network.payments(1);
+        let world = network.at(1);
+        let rival = [rivals(world, &payment[0])[kind].clone()];
+        world.quorum_time = Duration::from_millis(delay_ms);
+        world.submit(&rival[0]);
+        network.run(20);
+        let phone = network.at(0).prove(&payment[0]);
+        network.run(11_000);
+        let commits = [&payment, &rival[..]].map(|it| network.committed(it));
+        match phone.was_promised() {
+            true => assert_eq!(commits, [1, 0], "{kind} {delay_ms}"),
+            false => assert!(commits == [0, 1] && phone.is_never(), "{kind} {delay_ms}"),
+        }
+        accepted += usize::from(phone.was_promised());
+        assert_eq!(network.jobs(), [0, 0]);
+    }
+    assert!((20..56).contains(&accepted), "{accepted} were accepted");
+}
+
+#[test]
+fn no_claim_takes_a_nonce_that_was_promised_by_gateways_which_have_all_gone() {
+    // The claim's gateway has restarted since, or was down at the time.
+    for was_down in [false, true] {
+        let mut network = Network::new(3);
+        let payment = network.payments(1);
+        network.stopped = Vec::from_iter(was_down.then_some(2));
+        network.accept(0, &payment);
+        network.stopped = vec![0, 1];
+        let world = network.at(2);
+        world.restart();
+        world.pool.wait = Duration::from_secs(45);
+        network.run(35_000);
+        let world = network.at(2);
+        let claim = [world.claiming(&payment[0], 1)];
+        world.submit(&claim[0]);
+        network.run(14_000);
+        assert_eq!(
+            [&payment, &claim[..]].map(|it| network.committed(it)),
+            [1, 0]
+        );
+    }
+}
+
+#[test]
+fn of_two_payments_that_ask_at_once_one_is_accepted_and_the_other_leaves_the_pool() {
+    let mut network = Network::new(2);
+    let first = network.payments(1).remove(0);
+    let intents = [first.clone(), network.at(1).rival(&first, 0)];
+    let phones = [0, 1].map(|it| network.at(it).prove(&intents[it]));
+    network.run(1100);
+    let winner = usize::from(phones[1].was_promised());
+    assert!(phones[winner].is_accepted() && phones[1 - winner].is_only_queued());
+    network.run(10_000);
+    assert_eq!(
+        (
+            network.committed(&intents[winner..=winner]),
+            network.proofs()
+        ),
+        (1, 1)
+    );
+}
+
+#[test]
+fn a_rival_waits_for_as_long_as_the_reservation_stands_and_then_goes_on() {
+    for gateway in 0..2 {
+        let mut network = Network::new(2);
+        let payment = network.payments(1).remove(0);
+        let world = network.at(0);
+        (world.pool.wait, world.pool.quote) = (6 * QUEUE, Some(Duration::from_secs(2)));
+        let phone = world.prove_with(&payment, GOOD_WITNESS, 15_000);
+        network.run(500);
+        let world = network.at(gateway);
+        let claim = [world.claiming(&payment, 1)];
+        world.pool.wait = Duration::ZERO;
+        world.prove(&claim[0]).hang_up();
+        network.run(14_000);
+        assert!(phone.is_accepted() && network.committed(&claim) == 0);
+        network.run(2000);
+        assert_eq!(network.committed(&claim), 1, "{gateway}");
+    }
+}
+
+#[test]
+fn a_cancel_whose_proof_is_older_than_the_grant_is_asked_for_a_newer_one() {
+    let mut network = Network::new(2);
+    let (payment, before) = (network.payments(1), network.at(1).ledger.height());
+    network.accept(0, &payment);
+    network.run(300);
+    let world = network.at(1);
+    let cancel = [rivals(world, &payment[0])[2].clone()];
+    let phone = world.submit_at(&cancel[0], before);
+    network.run(300);
+    assert_eq!(phone.cause(), Cause::StaleReference);
+    network.at(1).submit(&cancel[0]);
+    network.run(300);
+    assert_eq!(network.committed(&cancel), 1);
+}
+
+#[test]
+fn a_cancel_at_a_gateway_that_lags_counts_as_later_by_the_height_that_its_caller_has_seen() {
+    for has_seen_it in [true, false] {
+        let mut network = Network::new(2);
+        let payment = network.payments(1);
+        network.at(1).feed_is_frozen = true;
+        network.accept(0, &payment);
+        let world = network.at(1);
+        let cancel = [rivals(world, &payment[0])[2].clone()];
+        world.pool.wait = Duration::ZERO;
+        let seen = world.ledger.height() * u64::from(has_seen_it);
+        world.request(World::prove_call(&cancel[0], GOOD_WITNESS, 0).at_least(seen));
+        network.run(400);
+        network.at(1).feed_is_frozen = false;
+        network.run(2000);
+        assert_eq!(network.committed(&cancel), usize::from(has_seen_it));
+    }
+}
+
+#[test]
+fn a_stolen_key_cannot_keep_its_owner_out_with_a_chain_and_a_stranger_contests_nothing() {
+    for witness in [GOOD_WITNESS, b"made up"] {
+        let mut network = Network::new(2);
+        let first = network.payments(1).remove(0);
+        let world = network.at(0);
+        let second = world.child(&first);
+        let third = world.child(&second);
+        network.accept(0, &[first.clone(), second]);
+        // It pays a fee, and so cannot pass.
+        let world = network.at(1);
+        world.prove_with(&world.rival(&first, 0), witness, 0);
+        network.run(500);
+        let more = network.at(0).prove(&third);
+        network.run(500);
+        assert_eq!(more.was_promised(), witness != GOOD_WITNESS);
+        let ledger = &network.at(0).ledger;
+        let reserved = ledger.reservations.accounts().next().unwrap();
+        assert!(reserved.contested_until < ledger.tip().clock_ms + CONTEST_MS);
+        network.run(10_000);
+        assert_eq!(network.committed(&[first]), 1);
+    }
+}
+
+#[test]
+fn a_claim_yields_to_the_payment_that_replaces_it_and_to_the_claims_below_one() {
+    for (gateway, has_claim_below) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut network = Network::new(2);
+        let (payment, world) = (network.payments(1).remove(0), network.at(gateway));
+        let [small, bulk] = [1, 2].map(|note| world.claiming(&payment, note));
+        let chain = match has_claim_below {
+            true => vec![bulk.clone(), world.child(&bulk)],
+            false => vec![payment],
+        };
+        let phone = world.prove(&small);
+        network.run(3000);
+        assert!(phone.is_only_queued() && network.reservations() == 0);
+        network.accept(0, &chain);
+        // A claim that is sent again keeps its reservation.
+        network.accept(0, &chain[..1]);
+        network.run(11_000);
+        assert_eq!(
+            [network.committed(&chain), network.proofs()],
+            [chain.len(); 2]
+        );
+    }
+}
+
+#[test]
+fn a_cancel_ends_a_chain_at_the_gateway_that_adopted_it_and_frees_its_nonces() {
+    let mut network = Network::new(3);
+    let first = network.payments(1).remove(0);
+    let second = network.at(0).child(&first);
+    network.accept(0, &[first.clone(), second]);
+    network.stopped = vec![0];
+    network.run(MOVED_MS);
+    let world = network.at(2);
+    let cancel = rivals(world, &first)[2].clone();
+    let chain = [cancel.clone(), world.claiming(&world.child(&cancel), 1)];
+    chain.iter().for_each(|it| _ = world.submit(it));
+    network.run(1000);
+    assert_eq!(
+        (network.committed(&chain), &network.jobs()[1..]),
+        (2, &[0, 0][..])
+    );
+}
+
+#[test]
+fn no_reservation_is_asked_for_while_a_rival_here_may_win_even_one_that_is_unchecked() {
     for is_owners in [true, false] {
         let mut world = World::new();
-        (world.pool.wait, world.pool.paused_checks) = (Duration::from_secs(10), Some(Vec::new()));
+        (world.pool.wait, world.pool.paused_checks) = (QUEUE, Some(Vec::new()));
         let payment = world.first(1);
         let phone = world.prove(&payment);
         world.run(1000);
@@ -78,149 +293,60 @@ fn a_later_rival_that_is_unchecked_at_the_same_gateway_stands_until_it_proves_a_
         world.run(1000);
         assert!(phone.waits(), "{is_owners}");
         world.resume_checks();
-        world.run(200);
-        match is_owners {
-            true => assert!(phone.waits()),
-            false => assert!(phone.is_accepted()),
-        }
+        world.run(400);
+        assert_eq!(world.ledger.reservations.len(), usize::from(!is_owners));
     }
 }
 
 #[test]
-fn no_claim_yields_to_a_forgery_that_a_peer_has_named_as_its_rival() {
-    let mut network = Network::new(&[0, 1]);
-    let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[1]);
-    let claim = [claiming(world, &payment, 1)];
-    world.pool.never_checks_junk = true;
-    world.prove_with(&payment, b"made up", 0);
-    network.run(100);
-    network.worlds[0].prove(&claim[0]);
-    network.run(100);
-    network.run(11_000);
-    assert_eq!(network.committed(0, &claim), 1);
+fn a_payment_is_not_accepted_while_a_claim_for_its_nonce_is_on_its_way_into_a_block() {
+    let mut world = World::new();
+    world.pool.wait = QUEUE;
+    let payment = world.first(1);
+    world.submit(&world.claiming(&payment, 1));
+    world.run(10);
+    let phone = world.prove(&payment);
+    world.run(500);
+    assert!(phone.is_never());
 }
 
 #[test]
-fn a_forged_copy_of_an_accepted_payment_does_not_weaken_its_hold() {
-    let mut network = Network::new(&[0, 1, 0]);
-    let (payment, world) = (network.payments(1), &mut network.worlds[0]);
-    world.pool.never_checks_junk = true;
-    world.prove_with(&payment[0], b"made up", 0);
-    network.accept(&payment);
-    let world = &mut network.worlds[1];
-    world.prove_with(&world.rival(&payment[0], 0), GOOD_WITNESS, 2000);
-    network.run(1300);
-    // The renewed hold is answered with that rival, and that in turn with the forgery.
-    network.worlds[0].prove(&payment[0]);
-    network.run(3000);
-    assert!(!claim_commits(&mut network, 2, &payment[0]));
+fn a_payment_is_not_accepted_while_a_sent_ancestor_has_a_rival() {
+    let mut world = World::new();
+    let chain = world.chain(1, 3);
+    (world.pool.wait, world.quorum_time) = (Duration::ZERO, Duration::from_secs(2));
+    chain[..2].iter().for_each(|it| _ = world.prove(it));
+    world.run(100);
+    world.pool.wait = QUEUE;
+    world.prove(&world.rival(&chain[0], 0));
+    let last = world.prove(&chain[2]);
+    world.run(1500);
+    assert!(world.figures().folded == 2 && !last.was_promised());
 }
 
 #[test]
-fn a_payment_is_accepted_once_its_rival_has_ended() {
+fn a_forged_copy_or_rival_neither_reserves_a_nonce_nor_weakens_a_reservation() {
+    let mut network = Network::new(2);
+    let payments = network.payments(2);
     for gateway in 0..2 {
-        let mut network = Network::new(&[0, 1]);
-        let first = network.payments(1).remove(0);
-        network.worlds[0].prove_with(&first, GOOD_WITNESS, 2000);
-        network.run(100);
-        let world = &mut network.worlds[gateway];
-        let phone = world.prove(&world.rival(&first, 0));
-        network.run(1500);
-        assert!(phone.waits());
-        network.run(5000);
-        assert!(phone.is_accepted());
+        let world = network.at(gateway);
+        world.pool.never_checks_junk = true;
+        (payments.iter()).for_each(|it| _ = world.prove_with(it, b"made up", 0));
     }
-}
-
-#[test]
-fn a_payment_is_not_accepted_while_any_gateway_has_a_claim_for_its_nonce_on_its_way() {
-    for gateway in 1..3 {
-        let mut network = Network::new(&[0, 1, 0]);
-        network.run(1000);
-        let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[gateway]);
-        world.stores_nothing = true;
-        world.submit(&claiming(world, &payment, 1));
-        network.run(20);
-        let phone = network.worlds[0].prove(&payment);
-        network.run(2000);
-        assert!(phone.waits(), "{gateway}");
-    }
-}
-
-#[test]
-fn a_claim_yields_at_a_gateway_that_was_paused_when_the_payment_was_accepted() {
-    for is_queued in [true, false] {
-        let mut network = Network::new(&[0, 1, 2]);
-        let (payment, world) = (network.payments(1), &mut network.worlds[2]);
-        let claim = [claiming(world, &payment[0], 1)];
-        world.pool.wait = Duration::from_millis(100);
-        if is_queued {
-            world.prove(&claim[0]);
-        }
-        network.run(150);
-        network.stopped = vec![2];
-        network.outwait_strays();
-        network.accept(&payment);
-        network.run(1500);
-        network.stopped.clear();
-        network.worlds[2].prove(&claim[0]);
-        network.run(11_000);
-        assert_eq!(
-            [network.committed(0, &payment), network.committed(2, &claim)],
-            [1, 0]
-        );
-    }
-}
-
-#[test]
-fn a_claim_yields_to_another_that_an_accepted_payment_is_built_on() {
-    for gateway in 0..2 {
-        let mut network = Network::new(&[0, 1]);
-        let world = &mut network.worlds[gateway];
-        let [small, bulk] = [1, 2].map(|note| claiming(world, &world.first(1), note));
-        let chain = [bulk.clone(), world.child(&bulk)];
-        world.prove(&small);
-        network.run(3000);
-        network.accept(&chain);
-        network.run(11_000);
-        assert_eq!(
-            [
-                network.committed(0, &chain),
-                network.committed(gateway, &[small])
-            ],
-            [2, 0]
-        );
-    }
-}
-
-#[test]
-fn a_hold_ends_with_its_job_at_the_gateway_that_took_it_up() {
-    for (gateway, restarts) in [(1, true), (2, true), (1, false), (2, false)] {
-        let mut network = Network::new(&[0, 1, 0]);
-        let first = network.payments(1).remove(0);
-        let chain = [first.clone(), network.worlds[0].child(&first)];
-        network.accept(&chain);
-        match restarts {
-            true => network.replace(0),
-            false => network.stopped = vec![0],
-        }
-        network.run(3000);
-        // The owner cancels the first, so that the second ends too.
-        let cancel = network.worlds[1].rival(&first, 0);
-        for world in &mut network.worlds[1..] {
-            world.submit(&cancel);
-        }
-        network.run(2000);
-        let world = &mut network.worlds[gateway];
-        let claim = [claiming(world, &world.child(&cancel), 1)];
-        world.submit(&claim[0]);
-        network.run(2000);
-        assert_eq!(
-            network.committed(gateway, &claim),
-            1,
-            "{gateway} {restarts}"
-        );
-    }
+    network.run(2000);
+    assert_eq!(network.reservations(), 0);
+    network.accept(0, &payments[..1]);
+    let world = network.at(1);
+    let claims = [0, 1].map(|it| world.claiming(&payments[it], it as u8));
+    claims.iter().for_each(|it| _ = world.submit(it));
+    network.run(500);
+    assert_eq!([0, 1].map(|it| network.committed(&claims[it..=it])), [0, 1]);
+    let stored = network.at(0).ledger.jobs.iter().flat_map(|it| it.values());
+    assert!(
+        stored
+            .map(|it| &it.sealed_witness[..])
+            .eq([GOOD_WITNESS; 3])
+    );
 }
 
 #[test]
@@ -246,304 +372,27 @@ fn an_onlooker_is_not_given_the_refusal_that_a_strangers_copy_earned() {
 }
 
 #[test]
-fn a_hold_ends_when_its_job_is_lost_with_two_gateways() {
-    let mut network = Network::new(&[0, 1, 0]);
-    let payment = network.payments(1);
-    network.accept(&payment);
-    [0, 1].into_iter().for_each(|it| network.replace(it));
-    network.run(5000);
-    let world = &mut network.worlds[2];
-    let claim = [claiming(world, &payment[0], 1)];
-    world.submit(&claim[0]);
-    network.run(2000);
-    assert_eq!(network.committed(2, &claim), 1, "the hold outlives its job");
-}
-
-#[test]
-fn a_hold_ends_with_its_jobs_time_when_two_gateways_are_lost_with_it_and_stay_down() {
-    let mut network = Network::new(&[0, 1, 0]);
-    let payment = network.payments(1);
-    let phone = network.worlds[0].prove_with(&payment[0], crate::world::GOOD_WITNESS, 45_000);
-    network.run(100);
-    assert!(phone.is_accepted());
-    network.stopped = vec![0, 1];
-    // Until then either may return with the payment in its journal.
-    network.run(40_000);
-    assert!(!claim_commits(&mut network, 2, &payment[0]));
-    network.run(5000);
-    assert!(claim_commits(&mut network, 2, &payment[0]));
-}
-
-pub fn claim_commits(network: &mut Network, gateway: usize, against: &Intent) -> bool {
-    let world = &mut network.worlds[gateway];
-    let claim = [claiming(world, against, 1)];
-    world.submit(&claim[0]);
-    network.run(2000);
-    network.committed(gateway, &claim) == 1
-}
-
-#[test]
-fn a_hold_outlasts_its_gateway_while_a_standby_has_the_job_and_any_cut() {
-    for fault in 0..3 {
-        let mut network = Network::new(&[0, 1, 0]);
-        let payment = network.payments(1);
-        network.accept(&payment);
-        match fault {
-            0 => network.restart(0),
-            1 => network.stopped = vec![0],
-            _ => network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)],
-        }
-        network.run(5000);
-        assert!(!claim_commits(&mut network, 2, &payment[0]), "{fault}");
-    }
-}
-
-#[test]
-fn a_hold_and_its_job_outlast_a_gateway_that_dies_as_its_standby_gets_stuck() {
-    let mut network = Network::new(&[0, 1, 0]);
-    let payment = network.payments(1);
-    network.accept(&payment);
-    // The standby loses the pool, and has noticed by the time that it would miss the first.
-    network.worlds[1].pool.is_unreachable = true;
-    network.run(600);
-    network.stopped = vec![0];
-    network.run(5000);
-    assert!(!claim_commits(&mut network, 2, &payment[0]));
-    network.run(8000);
-    assert_eq!(network.committed(2, &payment), 1);
-}
-
-#[test]
-fn a_hold_ends_though_the_word_that_it_is_over_was_lost() {
-    let mut network = Network::new(&[0, 1, 0]);
-    let first = network.payments(1).remove(0);
-    let second = network.worlds[0].child(&first);
-    network.accept(&[first.clone(), second]);
-    network.cuts = vec![(0, 2)];
-    let cancel = network.worlds[0].rival(&first, 0);
-    for world in &mut network.worlds {
-        world.submit(&cancel);
-    }
-    network.run(500);
-    network.cuts.clear();
-    network.run(1000);
-    let next = network.worlds[2].child(&cancel);
-    assert!(claim_commits(&mut network, 2, &next));
-}
-
-#[test]
-fn a_hold_stands_when_a_rivals_hold_has_come_and_gone() {
-    let mut network = Network::new(&[0, 1, 0]);
-    let payment = network.payments(1);
-    network.accept(&payment);
-    // A peer's own rival makes the first gateway's second job hold the nonce too.
-    for (gateway, salt) in [(0, 0), (1, 1)] {
-        let world = &mut network.worlds[gateway];
-        world.prove_with(&world.rival(&payment[0], salt), GOOD_WITNESS, 2000);
-    }
-    network.run(100);
-    network.cuts = vec![(0, 1)];
-    let another = network.worlds[0].first(1);
-    network.worlds[0].prove(&another);
-    network.run(100);
-    network.cuts.clear();
-    network.run(5000);
-    assert!(!claim_commits(&mut network, 2, &payment[0]));
-}
-
-#[test]
-fn a_second_claim_for_a_nonce_is_not_accepted_at_any_gateway_and_both_yield_to_a_payment() {
-    for gateway in 0..3 {
-        let mut network = Network::new(&[0, 1, 0]);
-        let payment = network.payments(1);
-        let claims = [1, 2].map(|note| claiming(&network.worlds[0], &payment[0], note));
-        network.accept(&claims[..1]);
-        let phone = network.worlds[gateway].prove(&claims[1]);
-        network.run(2000);
-        assert!(phone.reply().is_err_and(|it| it.is_queued), "{gateway}");
-        network.accept(&payment);
-        network.run(11_000);
-        assert_eq!(network.committed(0, &payment), 1);
-        assert_eq!(network.committed(gateway, &claims), 0);
-    }
-}
-
-#[test]
-fn no_payment_is_accepted_while_a_gateway_that_reaches_the_ledger_cannot_be_told() {
-    let mut network = Network::new(&[0, 1, 2]);
-    network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
-    network.run(3000);
-    let payment = network.payments(1);
-    let phone = network.worlds[0].prove(&payment[0]);
-    let onlooker = network.worlds[0].await_outcome(&payment[0], 1000);
-    network.run(3000);
-    assert!(phone.waits() && onlooker.is_pending() && network.worlds[0].figures().lacks_standby);
-    network.stopped = vec![2];
-    network.run(2200);
-    assert!(phone.is_only_queued());
-    network.run(STRAYS_MS);
-    network.accept(&[network.worlds[0].first(1)]);
-}
-
-#[test]
-fn a_gateway_that_was_cut_off_from_everything_sends_no_claim_before_it_has_heard_its_peers() {
-    let mut network = Network::new(&[0, 1, 2]);
-    network.run(1000);
-    let (payment, world) = (network.payments(1), &mut network.worlds[2]);
-    let claim = [claiming(world, &payment[0], 1)];
-    world.pool.wait = Duration::from_secs(3);
-    world.prove(&claim[0]).hang_up();
-    network.run(100);
-    network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
-    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = true);
-    network.outwait_strays();
-    network.accept(&payment);
-    network.run(2000);
-    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = false);
-    network.run(700);
-    network.cuts.clear();
-    network.run(3000);
-    assert_eq!(network.committed(2, &claim), 0);
-}
-
-#[test]
-fn a_claim_below_an_accepted_payment_keeps_its_hold_when_it_is_sent_again() {
-    for gateway in 0..2 {
-        let mut network = Network::new(&[0, 1]);
-        let world = &network.worlds[0];
-        let (first, claim) = (world.first(1), claiming(world, &world.first(1), 2));
-        let chain = [claim.clone(), world.child(&claim)];
-        network.accept(&chain);
-        network.run(1300);
-        network.accept(&chain[..1]);
-        assert!(!claim_commits(&mut network, gateway, &first), "{gateway}");
-        network.run(8000);
-        assert_eq!(network.committed(0, &chain), 2);
-    }
-}
-
-#[test]
 fn a_strangers_unchecked_witness_does_not_stand_in_for_a_parent_that_was_only_submitted() {
     let mut world = World::new();
-    (world.pool.wait, world.stores_nothing) = (Duration::from_secs(10), true);
+    (world.pool.wait, world.quorum_time) = (QUEUE, Duration::from_secs(3));
     world.pool.never_checks_junk = true;
     let chain = world.chain(1, 2);
     world.submit(&chain[0]);
     world.prove_with(&chain[0], b"made up", 0);
     let phone = world.prove(&chain[1]);
     world.run(2000);
-    assert!(phone.waits() && world.pool.promised == 0);
+    assert!(phone.waits() && world.jobs_stored == 0);
 }
 
 #[test]
 fn a_submitted_copy_does_not_make_up_for_an_ancestors_witness_that_may_be_too_late() {
     let mut world = World::new();
-    (world.pool.wait, world.stores_nothing) = (Duration::from_secs(10), true);
+    (world.pool.wait, world.quorum_time) = (QUEUE, Duration::from_secs(3));
     let chain = world.chain(1, 3);
     world.prove_with(&chain[0], GOOD_WITNESS, 8000);
     world.submit(&chain[0]);
     world.prove(&chain[1]);
     let phone = world.prove(&chain[2]);
     world.run(2000);
-    assert!(phone.reply().is_err_and(|it| it.is_queued));
-}
-
-#[test]
-fn a_standby_that_puts_a_job_back_holds_its_nonce_no_longer() {
-    let mut network = Network::new(&[0, 1, 2]);
-    network.run(1000);
-    let payment = network.payments(1);
-    network.accept(&payment);
-    // It misses no bulletin, which would have the standby announce all its holds afresh.
-    (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = true);
-    network.run(4000);
-    assert!(network.worlds.iter().any(|it| it.figures().taken_up == 1));
-    (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = false);
-    network.run(1000);
-    while network.worlds[0].figures().unfit.is_some() {
-        network.run(100);
-    }
-    // The payment is cancelled in gateway 0's ledger, and its nonce stays free in the others.
-    let world = &mut network.worlds[0];
-    world.submit(&world.rival(&payment[0], 0));
-    network.run(1000);
-    for gateway in [1, 2] {
-        let claim = [claiming(&network.worlds[gateway], &payment[0], 1)];
-        network.worlds[gateway].submit(&claim[0]);
-        network.run(1000);
-        assert_eq!(network.committed(gateway, &claim), 1);
-    }
-}
-
-fn set_cut(network: &mut Network, is_cut: bool) {
-    network.cuts = [(0, 2), (2, 0), (1, 2), (2, 1)].repeat(is_cut.into());
-    (network.worlds[2].replicas.iter_mut()).for_each(|it| it.is_cut = is_cut);
-}
-
-#[test]
-fn a_claim_that_was_leaving_for_the_log_as_a_cut_began_yields_to_a_payment() {
-    let mut accepted = 0;
-    // The cut falls at each point between two calls to the roster, and lasts about as long as peers wait.
-    for (begins_ms, lasts_ms) in (1000..1500).step_by(90).flat_map(|it| {
-        [1000, 1200, 1400, 1600, 2000, 8000, 9000, 10_000, 11_000].map(|lasts| (it, lasts))
-    }) {
-        let mut network = Network::new(&[0, 1, 2]);
-        network.run(begins_ms);
-        let (payment, world) = (network.payments(1), &mut network.worlds[2]);
-        let claim = [claiming(world, &payment[0], 1)];
-        world.stores_nothing = true;
-        world.submit(&claim[0]);
-        network.run(20);
-        set_cut(&mut network, true);
-        network.run(lasts_ms);
-        let phone = network.worlds[0].prove(&payment[0]);
-        network.run(100);
-        let was_accepted = !phone.waits() && !phone.is_only_queued() && phone.is_accepted();
-        accepted += usize::from(was_accepted);
-        set_cut(&mut network, false);
-        network.worlds[2].stores_nothing = false;
-        network.run(3000);
-        assert!(
-            !was_accepted || network.committed(2, &claim) == 0,
-            "the claim took an accepted payment's nonce: {begins_ms} and {lasts_ms} ms"
-        );
-    }
-    assert!(accepted >= 6, "only {accepted} were accepted");
-}
-
-#[test]
-fn the_jobs_of_batches_that_were_taken_back_commit_once_the_cut_has_healed() {
-    let mut network = Network::new(&[0, 1, 2]);
-    network.run(1000);
-    let world = &mut network.worlds[2];
-    let mut intents = world.chain(1, 3);
-    intents.push(claiming(world, &world.first(2), 1));
-    world.stores_nothing = true;
-    intents.iter().for_each(|it| _ = world.submit(it));
-    network.run(20);
-    set_cut(&mut network, true);
-    network.run(2000);
-    set_cut(&mut network, false);
-    network.worlds[2].stores_nothing = false;
-    network.run(4000);
-    assert_eq!(network.committed(2, &intents), 4);
-}
-
-#[test]
-fn nobody_is_promised_a_nonce_until_the_blocks_show_what_a_lost_gateway_had_sent() {
-    for feed_is_frozen in [false, true] {
-        let mut network = Network::new(&[0, 1, 2]);
-        network.run(1000);
-        network.stopped = vec![2];
-        network.run(900);
-        network.worlds[0].feed_is_frozen = feed_is_frozen;
-        network.outwait_strays();
-        let payment = network.payments(1);
-        let phone = network.worlds[0].prove(&payment[0]);
-        network.run(100);
-        assert_eq!(
-            !phone.waits() && phone.reply().is_ok() && phone.is_accepted(),
-            !feed_is_frozen
-        );
-    }
+    assert!(phone.is_only_queued() && world.jobs_stored == 0);
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_protocol::Intent;
 
-use crate::world::{GOOD_WITNESS, World};
+use crate::world::{GOOD_WITNESS, GRANT_MS, World};
 
 /// With a pool that queues each job for so long, and drops those whose time runs out.
 fn queueing(seconds: u64) -> World {
@@ -16,7 +16,7 @@ fn queueing(seconds: u64) -> World {
 fn accept(world: &mut World, intents: &[Intent], patience_ms: u32) {
     let prove = |it| world.prove_with(it, GOOD_WITNESS, patience_ms);
     let phones: Vec<_> = intents.iter().map(prove).collect();
-    world.run(100);
+    world.run(GRANT_MS);
     assert!(phones.iter().all(|phone| phone.is_accepted()));
 }
 
@@ -27,7 +27,7 @@ const QUOTES: [Option<Duration>; 2] = [None, Some(Duration::from_secs(2))];
 fn send_in_haste(world: &mut World, quote: Option<Duration>, payment: &Intent, patience_ms: u32) {
     world.pool.quote = quote;
     let phone = world.prove_with(payment, GOOD_WITNESS, patience_ms);
-    world.run(100);
+    world.run(GRANT_MS);
     match quote {
         Some(_) => assert!(phone.is_accepted()),
         None => assert!(phone.reply().is_err_and(|it| it.is_queued)),

@@ -4,18 +4,23 @@ use std::{
     cell::RefCell,
     collections::{BTreeMap, VecDeque},
     rc::Rc,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use tally_api::{AccountRow, pb};
 use tally_gateway_machine::{Slice, StreamId};
+use tally_ledger::Reservations;
+use tally_protocol::{AccountReservations, Run};
 use tally_watch::{AccountKey, KEPT_BLOCKS, Output, RegisterNews, State, Subscriptions};
 
 use super::{BLOCK, Ledger, World};
 
 /// The ledger after the last block that the cutter was given.
 #[derive(Clone, Default)]
-struct View(Rc<RefCell<(BTreeMap<AccountKey, AccountRow>, RegisterNews)>>);
+struct View(Rc<RefCell<(Rows, RegisterNews, Reservations)>>);
+
+type Rows = BTreeMap<AccountKey, AccountRow>;
 
 impl State for View {
     fn rows(&self, keys: &[AccountKey]) -> Vec<AccountRow> {
@@ -26,6 +31,15 @@ impl State for View {
 
     fn register(&self) -> RegisterNews {
         self.0.borrow().1.clone()
+    }
+
+    fn reservations(&self, keys: &[AccountKey]) -> Vec<Arc<AccountReservations>> {
+        let all = &self.0.borrow().2;
+        keys.iter().filter_map(|it| all.of(it).cloned()).collect()
+    }
+
+    fn kept_by(&self, run: Run) -> Vec<AccountKey> {
+        self.0.borrow().2.kept_by(run).collect()
     }
 }
 
@@ -52,7 +66,10 @@ impl Follower {
             let mut view = self.view.0.borrow_mut();
             (view.0).extend(whole.contents.changes.iter().map(|row| (row.account, *row)));
             view.1 = whole.contents.register.clone();
+            let block = &ledger.blocks[height as usize];
+            view.2 = block.reservations.clone();
             drop(view);
+            self.cutter.handle_lost_races(block.lost_races.clone());
             self.cutter.handle_block(whole.clone(), self.view.clone());
             self.next = height + 1;
             self.poll();

@@ -5,11 +5,14 @@ use std::{
     sync::Arc,
 };
 
-use tally_api::{AccountAnswer, AccountRow, Answer, BlockPathAnswer, Call, LedgerNote, NotesPage};
+use tally_api::{
+    AccountAnswer, AccountRow, Answer, BlockPathAnswer, Call, LedgerNote, NotesPage, pb,
+};
+use tally_ledger::{JudgedBlock, ReservationChanges, Reservations};
 use tally_protocol::{
-    AccountId, AccountLeaf, AccountProof, Batch, BlockPath, Hash, Header, Intent, ListTree,
-    NeverReason, NotePath, Nullifier, Outcome, PublicKey, Receipt, Reference, Rejection,
-    Requirements, SignedHeader, Tag, encode,
+    AccountId, AccountLeaf, AccountProof, Batch, BlockPath, Change, Hash, Header, Intent, IntentId,
+    ListTree, NeverReason, NotePath, Nullifier, Orders, Outcome, PublicKey, RELEASE, Receipt,
+    Reference, Register, Rejection, Run, SignedHeader, Tag, encode,
     sparse::{self, SparseProof, Value},
     testing::TestNetwork,
 };
@@ -20,6 +23,8 @@ pub struct Block {
     hash: Hash,
     pub whole: Arc<tally_watch::Block>,
     pub intents: Vec<Intent>,
+    pub reservations: Reservations,
+    pub lost_races: Vec<pb::AccountsLostRace>,
 }
 
 pub struct Ledger {
@@ -28,8 +33,16 @@ pub struct Ledger {
     pub accounts: BTreeMap<AccountId, AccountLeaf>,
     pub spent: BTreeSet<Nullifier>,
     pub revoked: Vec<PublicKey>,
-    /// The register's.
-    pub gateways: Vec<u32>,
+    register: Register,
+    pub reservations: Reservations,
+    /// For the next block.
+    pub orders: Vec<Orders>,
+    pub lost_races: Vec<pb::AccountsLostRace>,
+    /// By replica. Nothing is ever swept from them.
+    pub jobs: [BTreeMap<IntentId, pb::StoredJob>; 3],
+    /// When each run last told the leader that it can finish its jobs, and that it reaches the pool.
+    pub able_at_ms: BTreeMap<Run, u64>,
+    pub pool_at_ms: BTreeMap<Run, u64>,
     pub restored_ms: u64,
     pub frozen: Option<AccountId>,
     /// Stored, and in no block yet.
@@ -47,14 +60,27 @@ impl Ledger {
             accounts: BTreeMap::new(),
             spent: BTreeSet::new(),
             revoked: Vec::new(),
-            gateways: Vec::new(),
+            register: Register::default(),
+            reservations: Reservations::default(),
+            orders: Vec::new(),
+            lost_races: Vec::new(),
+            jobs: Default::default(),
+            able_at_ms: BTreeMap::new(),
+            pool_at_ms: BTreeMap::new(),
             restored_ms: 0,
             frozen: None,
             open: Vec::new(),
             logged: 0,
         };
-        ledger.push(header, Vec::new(), Vec::new());
+        ledger.amend(Change::LeastRelease(RELEASE));
+        ledger.push(header, Vec::new(), Vec::new(), Default::default());
         ledger
+    }
+
+    /// Only the reservations go by it.
+    pub fn amend(&mut self, change: Change) {
+        let height = self.blocks.len() as u64;
+        self.register.change(&self.network.genesis, &change, height);
     }
 
     pub fn height(&self) -> u64 {
@@ -106,6 +132,8 @@ impl Ledger {
                 Rejection::RevokedProver
             } else if self.state(&intent) != (intent.nonce() - 1, intent.old_commitment()) {
                 Rejection::StaleAccount
+            } else if self.reservations.holds_back(&intent, reference.height) {
+                Rejection::Reserved
             } else if self.frozen == Some(intent.account()) {
                 Rejection::Frozen
             } else if intent.nullifiers().any(|it| it.era > 0) {
@@ -128,6 +156,17 @@ impl Ledger {
             };
             rejected.push((row_of(&intent).account, intent.id(), why));
         }
+        let state_of = |it: &AccountId| {
+            (self.accounts.get(it)).map_or((0, Hash::ZERO), |it| (it.nonce, it.commitment))
+        };
+        let changes = self.reservations.follow(JudgedBlock {
+            height,
+            clock: clock_ms,
+            register: &self.register,
+            accepted: intents.iter(),
+            state_of,
+            orders: &std::mem::take(&mut self.orders),
+        });
         let notes = note_tree(&intents);
         let header = Header {
             parent: self.tip().hash(),
@@ -143,14 +182,15 @@ impl Ledger {
             chain_root: self.chain_tree(height).root(),
             ..self.tip().clone()
         };
-        self.push(self.network.sign(header), intents, rejected);
+        self.push(self.network.sign(header), intents, rejected, changes);
     }
 
     fn push(
         &mut self,
         header: SignedHeader,
         intents: Vec<Intent>,
-        rejected: Vec<(AccountKey, tally_protocol::IntentId, Rejection)>,
+        rejected: Vec<(AccountKey, IntentId, Rejection)>,
+        changes: ReservationChanges,
     ) {
         let mut notes = Vec::new();
         for output in intents.iter().flat_map(Intent::outputs) {
@@ -165,13 +205,11 @@ impl Ledger {
                 .concat(),
             );
         }
-        let requirements = (!self.gateways.is_empty()).then(|| encode(&Requirements::default()));
         let register = RegisterNews {
             revoked: self.revoked.iter().flat_map(|it| it.0).collect(),
-            requirements: requirements.unwrap_or_default().into(),
-            gateways: self.gateways.clone(),
+            ..RegisterNews::default()
         };
-        let whole = tally_watch::Block {
+        let mut whole = tally_watch::Block {
             height: header.header.height,
             header: encode(&header).into(),
             leader: None,
@@ -185,7 +223,10 @@ impl Ledger {
                 register,
             ),
         };
+        (whole.contents.reservations, whole.contents.kept) = (changes.accounts, changes.kept);
         self.blocks.push(Block {
+            reservations: self.reservations.clone(),
+            lost_races: std::mem::take(&mut self.lost_races),
             hash: header.header.hash(),
             signed: header,
             whole: whole.into(),

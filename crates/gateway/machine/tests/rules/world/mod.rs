@@ -18,8 +18,8 @@ use tally_api::{Answer, Call, Cause, Refusal, ReplyBody, Request, Response};
 use tally_gateway_machine::{Caller, Client, Config, Decoded, Figures, Gateway, Output};
 use tally_proof::{Effort, Prover, Verifier};
 use tally_protocol::{
-    AccountId, Grant, Hash, HeaderChecker, Intent, IntentFields, Namespace, Outcome, Reference,
-    Transaction, VERSION,
+    AccountId, Grant, Hash, HeaderChecker, Intent, IntentFields, Namespace, Nullifier, Outcome,
+    Reference, Tag, Transaction, VERSION,
     testing::{TestNetwork, key, opening_fields},
 };
 
@@ -35,6 +35,8 @@ pub const MS: Duration = Duration::from_millis(1);
 pub const BLOCK: Duration = Duration::from_millis(125);
 /// A call has its account's row by then, from a replica with no delay.
 pub const ROW_MS: u64 = 5;
+/// A job that is far back in the pool has its reservation by then: a bundle, and a block.
+pub const GRANT_MS: u64 = 170;
 pub const GOOD_WITNESS: &[u8] = b"the owner's";
 /// The seed of the key that makes every proof.
 pub const PROVER: u8 = 40;
@@ -89,6 +91,11 @@ impl Phone {
 
     pub fn is_accepted(&self) -> bool {
         matches!(self.outcome(), Outcome::Accepted { .. })
+    }
+
+    /// Whether or not it has been answered.
+    pub fn was_promised(&self) -> bool {
+        !self.waits() && self.reply().is_ok() && self.is_accepted()
     }
 
     /// Its job waits in the pool, with no promise.
@@ -157,6 +164,12 @@ pub struct World {
     /// The rows and notes that slices have brought.
     pub items_fed: usize,
     pub client: Client,
+    pub run: u64,
+    /// As the leader counts them. With several, a [`Network`](crate::network::Network) closes the blocks.
+    pub gateways: u32,
+    pub promise_credit: u32,
+    pub loses_orders: bool,
+    pub jobs_stored: usize,
     pub follows: usize,
     pub offer_streams: usize,
     pub verified: usize,
@@ -185,10 +198,14 @@ impl World {
     }
 
     pub fn starting(network: TestNetwork) -> Self {
+        Self::of_run(network, 1)
+    }
+
+    pub fn of_run(network: TestNetwork, run: u64) -> Self {
         let (now, genesis) = (Instant::now(), network.genesis.clone());
         let mut world = Self {
             now,
-            gateway: Gateway::new(now, config(&network, 1)),
+            gateway: Gateway::new(now, config(&network, run)),
             pool: Pool::default(),
             replicas: Default::default(),
             link: Link::new(now),
@@ -211,6 +228,11 @@ impl World {
             rows_are_frozen: false,
             items_fed: 0,
             client: Client::Connection(1),
+            run,
+            gateways: 1,
+            promise_credit: 10_000,
+            loses_orders: false,
+            jobs_stored: 0,
             follows: 0,
             offer_streams: 0,
             verified: 0,
@@ -239,10 +261,11 @@ impl World {
 
     /// A new process, which the pool and the replicas know nothing of.
     pub fn restart(&mut self) {
-        self.restart_with(config(&self.ledger.network, self.clock_ms()));
+        self.restart_with(config(&self.ledger.network, self.run + 100));
     }
 
     pub fn restart_with(&mut self, config: Config) {
+        self.run = config.run;
         self.gateway = Gateway::new(self.now, config);
         (self.pool.jobs, self.follower, self.offers) = Default::default();
     }
@@ -253,7 +276,9 @@ impl World {
             if self.others_are_busy {
                 self.commit_elsewhere(&self.first(1 << 30 | self.last_step as u32));
             }
-            self.ledger.close(self.clock_ms());
+            if self.gateways == 1 {
+                self.ledger.close(self.clock_ms());
+            }
             self.renew_credit();
         }
         self.send_blocks();
@@ -317,6 +342,18 @@ impl World {
             Output::Interest(interest) => self.interest(interest),
             Output::OpenOffers { stream, replica } => self.open_offers(stream, replica),
             Output::Offer(offered) => self.offer(offered),
+            Output::PutJobs {
+                serial,
+                replicas,
+                bundle,
+            } => {
+                (replicas.into_iter()).for_each(|it| self.put_jobs(serial, it, &bundle));
+            }
+            Output::GetJobs {
+                serial,
+                replica,
+                ids,
+            } => self.get_jobs(serial, replica, &ids.ids),
         }
     }
 
@@ -431,6 +468,26 @@ impl World {
     pub fn rival(&self, intent: &Intent, salt: u32) -> Intent {
         let state: Hash = Namespace::AccountId.hash(&(intent.id(), salt));
         self.changed(intent, |it| it.new_commitment = state)
+    }
+
+    /// A claim for the same nonce as `intent`.
+    pub fn claiming(&self, intent: &Intent, note: u8) -> Intent {
+        let digest = Hash([note; 32]);
+        self.changed(intent, |it| {
+            (it.nullifiers, it.outputs) = (vec![Nullifier { era: 0, digest }], Vec::new());
+            it.new_commitment = digest;
+        })
+    }
+
+    /// The same transaction with a note for someone, so that it cannot pass for a cancel.
+    pub fn paying(&self, intent: &Intent) -> Intent {
+        self.changed(intent, |it| {
+            it.outputs = vec![tally_protocol::Output {
+                commitment: it.new_commitment,
+                tag: Tag([0; 8]),
+                sealed: vec![0; 80],
+            }];
+        })
     }
 
     pub fn chain(&self, account: u32, length: usize) -> Vec<Intent> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal, ReplyBody, Response, pb};
 use tally_gateway_machine::{FIRST_MIRROR, Probed, Read, StreamId, limits::TICK};
-use tally_protocol::{Batch, Namespace};
+use tally_protocol::{Batch, Entry, Intent, IntentId, Namespace};
 
 use super::{MS, World, link::LONGEST_TURN};
 
@@ -16,6 +16,7 @@ const ANSWER_BYTES: usize = 1000;
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A mirror that is further behind stops serving.
 const LEASE_BLOCKS: u64 = 10;
+const ORPHANED_AFTER_MS: u64 = 2000;
 const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
@@ -36,6 +37,8 @@ pub struct Replica {
     pub disk_time: Duration,
     /// How long its bytes then take to arrive.
     pub page_time: Duration,
+    /// It takes no job, and gives none.
+    pub has_stuck_store: bool,
     pub reads: usize,
 }
 
@@ -156,6 +159,42 @@ impl World {
         }
     }
 
+    pub(super) fn put_jobs(&mut self, serial: u64, replica: usize, bundle: &pb::JobBundle) {
+        let it = &self.replicas[replica];
+        let (is_stored, run) = (!it.is_cut && !it.has_stuck_store, self.run);
+        for job in bundle.jobs.iter().filter(|_| is_stored) {
+            let intent = Intent::decode(&self.ledger.tip().network, job.intent.clone());
+            self.ledger.jobs[replica].insert(intent.unwrap().id(), job.clone());
+            self.jobs_stored += 1;
+        }
+        if is_stored && replica == 0 {
+            self.ledger.lost_races.extend(bundle.lost_races.clone());
+        }
+        self.answer_after(replica, move |it, _| {
+            if it.run == run {
+                it.gateway.handle_jobs_stored(serial, is_stored);
+            }
+        });
+    }
+
+    pub(super) fn get_jobs(&mut self, serial: u64, replica: usize, ids: &[u8]) {
+        let ids = Vec::from_iter(ids.as_chunks().0.iter().take(700).copied().map(IntentId));
+        let jobs = ids
+            .iter()
+            .filter_map(|it| self.ledger.jobs[replica].get(it));
+        let found = pb::FoundJobs {
+            jobs: jobs.cloned().collect(),
+            answered: ids.len() as u32,
+        };
+        let run = self.run;
+        self.answer_after(replica, move |it, is_up| {
+            let found = (is_up && !it.replicas[replica].has_stuck_store).then_some(found);
+            if it.run == run {
+                it.gateway.handle_jobs_found(it.now, serial, found);
+            }
+        });
+    }
+
     pub(super) fn open_offers(&mut self, stream: StreamId, replica: usize) {
         self.offers = Some(Offers {
             stream,
@@ -177,6 +216,14 @@ impl World {
     pub(super) fn offer(&mut self, offered: pb::Offered) {
         if !self.offers_pass() {
             return;
+        }
+        let (now_ms, ledger) = (self.clock_ms(), &mut self.ledger);
+        (ledger.able_at_ms).extend((!offered.cannot_finish).then_some((offered.run, now_ms)));
+        (ledger.pool_at_ms)
+            .extend((offered.pool_wait_ms < u32::MAX).then_some((offered.run, now_ms)));
+        if let Ok(Entry::Orders(orders)) = Entry::decode(&ledger.tip().network, offered.orders) {
+            assert!(orders.promises() <= self.promise_credit as usize || self.promise_credit == 0);
+            ledger.orders.extend((!self.loses_orders).then_some(orders));
         }
         for entry in offered.entries {
             let offers = self.offers.as_mut().unwrap();
@@ -220,7 +267,14 @@ impl World {
         let Some(offers) = self.offers.as_ref().filter(|_| self.offers_pass()) else {
             return;
         };
+        let (now_ms, ledger) = (self.clock_ms(), &self.ledger);
+        let is_orphan = |run: &u64| ledger.able_at_ms[run] + ORPHANED_AFTER_MS <= now_ms;
+        let mut reach_pool = ledger.pool_at_ms.iter().filter(|it| now_ms < it.1 + 1000);
         let grant = pb::Grant {
+            promise_credit: self.promise_credit,
+            orphan: ledger.reservations.keepers().find(is_orphan).unwrap_or(0),
+            others_reach_pool: reach_pool.any(|it| *it.0 != self.run),
+            gateways: self.gateways,
             taken: offers.taken,
             stored: offers.stored,
             credit_bytes: offers.credit,
