@@ -83,6 +83,7 @@ impl<C: Caller> Jobs<C> {
             is_sender: true,
             until: job.witness().map(|_| now + ACCEPT_AFTER),
             own_proof: job.witness().and_then(Witness::own_proof),
+            is_owed: false,
         };
         let slot = job.slot();
 
@@ -90,6 +91,7 @@ impl<C: Caller> Jobs<C> {
         if let Some((id, _)) = copy {
             let held = &mut self.table[id];
             held.patience_ends = held.patience_ends.max(job.patience_ends);
+            self.marked.push_back(id);
             self.join(out, id, waiter);
             self.advance(chain, out);
             return self.accept(chain, out, id);
@@ -178,14 +180,16 @@ impl<C: Caller> Jobs<C> {
         let Some(id) = self.holding(intent) else {
             return look_up(chain, out, asker, intent);
         };
+        let is_owed = self.table[id].owes_accepted;
         let waiter = Waiter {
             asker,
             is_sender: false,
             until: Some(out.now + wait),
             own_proof: None,
+            is_owed,
         };
         self.join(out, id, waiter);
-        if wait.is_zero() {
+        if wait.is_zero() || is_owed {
             self.accept(chain, out, id);
         }
     }

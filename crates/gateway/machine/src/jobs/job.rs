@@ -13,7 +13,7 @@ use super::Unverified;
 use crate::{
     Client,
     chain::Chain,
-    limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES, TICK},
+    limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES, ORDER_AGAIN, TICK},
     outbox::Asker,
     placed::{Placed, Slot},
 };
@@ -216,6 +216,8 @@ pub(crate) struct Waiter<C> {
     pub until: Option<Instant>,
     /// How long it would take to prove the job itself, if it can.
     pub own_proof: Option<Duration>,
+    /// It came while the job [owes "accepted"](Job::owes_accepted), and hears that as soon as it holds.
+    pub is_owed: bool,
 }
 
 pub(crate) struct Job<C> {
@@ -224,8 +226,8 @@ pub(crate) struct Job<C> {
     pub stage: Stage,
     pub account: Account,
     pub promise: Promise,
-    /// When the last order about it was made: for its reservation, or to contest a rival's.
-    pub ordered_at: Option<Instant>,
+    /// When the last order about it was made: for its reservation, or to contest a rival's. With its end as of then.
+    pub ordered: Option<(Instant, u64)>,
     /// Its sender heard that it is queued, when only its reservation was missing.
     pub owes_accepted: bool,
     /// What its children stand on.
@@ -293,7 +295,7 @@ impl<C> Job<C> {
             queued_since: arrived,
             lifted_to: None,
             came_at,
-            ordered_at: None,
+            ordered: None,
             owes_accepted: false,
             promise: Promise::None,
             patience_ends,
@@ -485,6 +487,15 @@ impl<C> Job<C> {
         (self.intent.deadline).min(chain.clock_ms(now).saturating_add(patience_ms))
     }
 
+    /// Whether to make an order about it now, since the last has had its time or fell short. That is then noted.
+    pub fn orders_now(&mut self, chain: &Chain, now: Instant) -> bool {
+        let ends = self.ends_at(chain, now);
+        let is_due = (self.ordered)
+            .is_none_or(|(at, until)| now >= at + ORDER_AGAIN || !lasts_until(until, ends));
+        self.ordered = is_due.then_some((now, ends)).or(self.ordered);
+        is_due
+    }
+
     pub fn needed_by(&self) -> Option<u64> {
         match self.promise {
             Promise::Kept { needed_by, .. } => needed_by,
@@ -516,4 +527,9 @@ impl<C> Job<C> {
                 _ => false,
             }
     }
+}
+
+/// On the chain clock, which gateways know only roughly. A promise leaves more than this to spare.
+pub(super) fn lasts_until(end: u64, wanted: u64) -> bool {
+    end.saturating_add(ACCEPT_AFTER.as_millis() as u64) >= wanted
 }

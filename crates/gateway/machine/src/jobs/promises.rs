@@ -13,14 +13,15 @@ use tally_timing::RETRY_PAUSE;
 
 use super::{
     Blocks, JobId, Jobs,
-    job::{Account, Job, Lineage, Promise, Waiter},
+    job::{Account, Job, Lineage, Promise, Waiter, lasts_until},
     look_up, refuse,
+    rivals::is_held_back,
 };
 use crate::{
     Caller,
     chain::Chain,
     fitness::PoolReach,
-    limits::{ACCEPT_AFTER, ORDER_AGAIN, TICK},
+    limits::{ACCEPT_AFTER, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
 };
@@ -64,14 +65,15 @@ impl<C: Caller> Jobs<C> {
         let (now, Some(job)) = (out.now, self.table.get(id)) else {
             return;
         };
-        let is_far_back = job.ready_at() > Some(now + ACCEPT_AFTER);
-        let (wait, owes_accepted) = (job.wait_for_proof(now), job.owes_accepted);
+        let is_held_back = is_held_back(chain, job);
+        let is_far_back = is_held_back || job.ready_at() > Some(now + ACCEPT_AFTER);
+        let wait = job.wait_for_proof(now);
         // A sender that hears nothing tries a second gateway by itself.
         let may_be_cut_off = self.blocks == Blocks::MaybeCutOff;
         let has_waited = |it: &Waiter<C>| it.until.is_some_and(|at| at <= now + TICK);
         let is_due = |it: &Waiter<C>| match it.is_sender {
             true => !may_be_cut_off && (has_waited(it) || (is_far_back && it.until.is_some())),
-            false => has_waited(it) || owes_accepted,
+            false => has_waited(it) || it.is_owed,
         };
         // The answer carries the tip, which is old when this gateway has just woken from a pause.
         let is_wanted = job.waiters.iter().any(is_due) || job.promise == Promise::Inherited;
@@ -106,7 +108,7 @@ impl<C: Caller> Jobs<C> {
         let has_lost = is_open && self.has_reserved_rival(chain, job);
         let must_stay = !is_accepted
             && ((is_queued && (is_refused || has_lost || (is_owners && is_lone_claim)))
-                || (has_lost && job.is_waiting())
+                || is_held_back
                 || (is_checked && obstacle == Some(Obstacle::LogQueue))
                 || (is_owners && self.blocks == Blocks::Outage)
                 || self.pool_reach == PoolReach::LostByAll);
@@ -173,12 +175,13 @@ impl<C: Caller> Jobs<C> {
     fn reserve(&mut self, chain: &Chain, now: Instant, id: JobId) {
         let line = self.line(id).filter(|it| {
             let job = &self.table[*it];
-            let is_due = job.ordered_at.is_none_or(|at| now >= at + ORDER_AGAIN);
-            is_due && job.is_owners && !is_reserved(chain, now, job)
+            job.is_owners && !is_reserved(chain, now, job)
         });
         for id in Vec::from_iter(line).into_iter().rev() {
             let job = &mut self.table[id];
-            job.ordered_at = Some(now);
+            if !job.orders_now(chain, now) {
+                continue;
+            }
             let (intent, witness) = (&job.intent, job.witness().expect("the line has no others"));
             let waited_ms = millis(now - job.queued_since).into();
             let reserve = Reserve {
@@ -209,8 +212,8 @@ impl<C: Caller> Jobs<C> {
 
 /// For as long as its callers want it, or all but a moment.
 fn is_reserved<C>(chain: &Chain, now: Instant, job: &Job<C>) -> bool {
-    let least = (job.ends_at(chain, now)).saturating_sub(millis(ACCEPT_AFTER).into());
-    (chain.accounts.reserves(&job.intent)).is_some_and(|it| it.until >= least)
+    (chain.accounts.reserves(&job.intent))
+        .is_some_and(|it| lasts_until(it.until, job.ends_at(chain, now)))
 }
 
 /// The oldest block whose rules the pool may have checked it by.

@@ -4,20 +4,16 @@
 //! a veto that came after the grant. The ledger tells "after" by the proof's reference, so no earlier one
 //! may reach the log with a later proof.
 
+use std::time::Instant;
+
 use tally_api::{Cause, Refusal};
 use tally_protocol::{Order as LedgerOrder, Rejection, Reservation, Reserve};
 
 use super::{
     Ending, JobId, Jobs,
-    job::{Footing, Job, Lineage, Order, Stage},
+    job::{Footing, Job, Lineage, Order, Stage, lasts_until},
 };
-use crate::{
-    Caller,
-    chain::Chain,
-    limits::{ACCEPT_AFTER, ORDER_AGAIN},
-    offers::millis,
-    outbox::Outbox,
-};
+use crate::{Caller, chain::Chain, outbox::Outbox};
 
 impl<C: Caller> Jobs<C> {
     pub(super) fn has_reserved_rival(&self, chain: &Chain, job: &Job<C>) -> bool {
@@ -50,8 +46,7 @@ impl<C: Caller> Jobs<C> {
         let (now, job) = (out.now, &mut self.table[id]);
         let is_later = reserved_rival(chain, job).is_some_and(|it| job.came_after(it));
         let contests = is_later && !chain.accounts.is_contested(&job.slot().0);
-        if contests && job.is_owners && job.ordered_at.is_none_or(|at| now >= at + ORDER_AGAIN) {
-            job.ordered_at = Some(now);
+        if contests && job.is_owners && job.orders_now(chain, now) {
             let account = job.intent.account();
             self.orders.push(LedgerOrder::Contest { account });
         }
@@ -101,19 +96,14 @@ pub(super) fn predates_reservation<C>(chain: &Chain, job: &Job<C>) -> Option<Ref
 }
 
 /// What a job stands on if its parent is reserved, whichever gateway has that.
-pub(super) fn reserved_parent<C>(
-    chain: &Chain,
-    now: std::time::Instant,
-    job: &Job<C>,
-) -> Option<Footing> {
+pub(super) fn reserved_parent<C>(chain: &Chain, now: Instant, job: &Job<C>) -> Option<Footing> {
     let (account, nonce) = job.slot();
     let parent = chain.accounts.reservation(&(account, nonce - 1))?;
-    let own_end = (job.ends_at(chain, now)).saturating_add(millis(ACCEPT_AFTER).into());
     (parent.new == Reserve::half(&job.intent.old_commitment)).then_some(Footing {
         lineage: Lineage::Owners,
         is_moving: false,
         is_sure: true,
         // Its keeper has found only that it fits its own time.
-        is_in_time: parent.until <= own_end,
+        is_in_time: lasts_until(job.ends_at(chain, now), parent.until),
     })
 }

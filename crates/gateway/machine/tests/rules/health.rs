@@ -253,6 +253,7 @@ fn nobody_moves_for_one_pause_or_when_all_are_slow_or_there_is_no_other() {
 #[test]
 fn in_an_outage_every_job_is_queued_and_the_pool_goes_on_proving() {
     let mut world = World::new();
+    world.pool.is_all_in_reach = true;
     world.makes_blocks = false;
     (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
     let mut taps = Vec::new();

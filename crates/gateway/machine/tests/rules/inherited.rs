@@ -33,13 +33,16 @@ fn a_journals_jobs_commit_once_from_their_old_places_and_no_claim_passes_them() 
     upgraded(&mut world, &chain, 60_000);
     world.promise_credit = 0;
     world.run(2000);
-    world.submit(&world.claiming(&chain[0], 1));
+    world.submit(&world.claiming(&chain[0], 7));
     world.run(2000);
     assert!(world.figures().has_inherited_jobs && world.pool.promised == 3);
     assert!(world.pool.least_waited.unwrap().as_secs() >= 5);
     world.run(9000);
     assert!(world.ledger.height_of(&chain[2]).is_some());
-    assert!(!world.figures().has_inherited_jobs && world.pool.proofs == 3);
+    assert_eq!(
+        (world.figures().has_inherited_jobs, world.pool.proofs),
+        (false, 3)
+    );
 }
 
 #[test]

@@ -151,7 +151,10 @@ fn a_job_whose_grant_comes_after_it_has_ended_here_is_fetched_again() {
     world.prove(&intent);
     world.run(300);
     world.pool.is_unreachable = true;
-    world.run(1500);
+    world.run(600);
+    let phone = world.prove(&intent);
+    world.run(700);
+    assert_eq!(phone.cause(), Cause::Unavailable);
     assert_eq!(
         (world.figures().jobs, world.ledger.reservations.len()),
         (0, 1)
@@ -248,7 +251,13 @@ fn nothing_is_left_of_a_chain_that_was_cancelled_or_whose_time_has_ended_or_been
     for (case, adopts) in (0..3).flat_map(|it| [(it, false), (it, true)]) {
         let mut network = Network::new(2);
         (0..2).for_each(|it| network.at(it).pool.starved_nonce = Some(1));
-        let chain = network.at(0).chain(1, 3);
+        let world = network.at(0);
+        let first = world.changed(&world.first(1), |it| it.deadline = 600_000);
+        let chain = [
+            first.clone(),
+            world.child(&first),
+            world.child(&world.child(&first)),
+        ];
         let phones = Vec::from_iter(
             chain
                 .iter()

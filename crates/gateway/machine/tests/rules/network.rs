@@ -1,6 +1,6 @@
 //! Gateways that share one ledger. Each has a pool of its own, so a proof shows which did the work.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use tally_protocol::{Intent, testing::TestNetwork};
 
@@ -85,12 +85,9 @@ impl Network {
 
     pub fn committed(&self, intents: &[Intent]) -> usize {
         let ledger = &self.worlds[self.holder].ledger;
-        let has_reached = |it: &&Intent| {
-            (ledger.accounts.get(&it.account())).is_some_and(|leaf| {
-                leaf.commitment == it.new_commitment() || ledger.height_of(it).is_some()
-            })
-        };
-        intents.iter().filter(has_reached).count()
+        let all = ledger.blocks.iter().flat_map(|it| &it.intents);
+        let ids = HashSet::<_>::from_iter(all.map(Intent::id));
+        intents.iter().filter(|it| ids.contains(&it.id())).count()
     }
 
     pub fn reservations(&self) -> usize {

@@ -216,9 +216,9 @@ fn a_queue_for_the_pool_that_grew_slowly_is_drained_too() {
 fn a_job_that_was_accepted_commits_through_an_overload() {
     let mut world = World::new();
     world.pool.wait = 4000 * MS;
-    let intent = world.first(1);
+    let intent = world.changed(&world.first(1), |it| it.deadline = 600_000);
     let phone = world.prove(&intent);
-    world.run(100);
+    world.run(crate::world::GRANT_MS);
     assert!(phone.is_accepted());
     (world.pool.wait, world.pool.link_time) = (Duration::ZERO, MS / 2);
     assert!(refused(&offer(&mut world, 4, 2500).0) > 0);
@@ -253,10 +253,13 @@ fn the_questions_of_those_who_were_shed_cost_few_reads_and_a_committed_one_is_an
 fn a_job_that_is_held_up_until_near_its_end_is_not_promised() {
     let mut world = World::new();
     world.pool.round_trip = 5000 * MS;
+    let intent = world.first(2);
     let [hasty, patient] = [(1, 1800), (2, 20_000)]
         .map(|(account, ms)| world.prove_with(&world.first(account), GOOD_WITNESS, ms));
     world.run(1500);
-    assert!(hasty.waits() && patient.is_accepted());
+    let asker = world.await_outcome(&intent, 20_000);
+    world.run(1);
+    assert!(hasty.waits() && patient.is_only_queued() && asker.is_accepted());
 }
 
 #[test]

@@ -103,12 +103,12 @@ fn of_two_rivals_only_one_reaches_the_log_and_the_other_hears_never() {
 }
 
 #[test]
-fn a_queued_job_is_accepted_at_once_and_commits_after_its_phone_has_left() {
+fn a_queued_job_is_accepted_with_the_next_block_and_commits_after_its_phone_has_left() {
     let mut world = World::new();
     world.pool.wait = Duration::from_secs(20);
     let intent = world.first(1);
     let phone = world.prove(&intent);
-    world.run(5);
+    world.run(crate::world::GRANT_MS);
     let Outcome::Accepted {
         expected_wait_ms,
         tip,
@@ -117,7 +117,8 @@ fn a_queued_job_is_accepted_at_once_and_commits_after_its_phone_has_left() {
         panic!("not accepted");
     };
     assert!(
-        expected_wait_ms.abs_diff(20_200) < 10 && tip.header.height + 1 >= world.ledger.height()
+        expected_wait_ms.abs_diff(20_200 - 125) < 10
+            && tip.header.height + 1 >= world.ledger.height()
     );
     phone.hang_up();
     world.run(20_500);
@@ -130,7 +131,7 @@ fn a_wait_for_the_outcome_is_answered_from_the_table() {
     world.pool.wait = Duration::from_secs(5);
     let (intent, reads) = (world.first(1), world.reads());
     world.prove(&intent);
-    world.run(5);
+    world.run(crate::world::GRANT_MS);
     let [now, brief, patient] = [0, 1000, 60_000].map(|wait| world.await_outcome(&intent, wait));
     world.run(1);
     assert!(now.is_accepted() && brief.waits());

@@ -180,10 +180,10 @@ fn a_job_that_has_waited_for_its_parent_is_not_accepted_before_the_pool_has_quot
         world.pool.wait = Duration::from_secs(10);
         world.resume_checks();
         world.run(GRANT_MS);
-        match is_promised {
-            true => assert!(phone.is_accepted()),
-            false => assert!(still_queued(&phone).expected_wait_ms > 9000),
-        }
+        let asker = world.await_outcome(&second, 60_000);
+        world.run(GRANT_MS);
+        assert!(still_queued(&phone).expected_wait_ms > 9000);
+        assert_eq!(asker.was_promised(), is_promised);
     }
 }
 

@@ -33,9 +33,9 @@ fn the_tip_is_answered_here_only_while_it_is_known_to_be_fresh() {
 fn accepted_never_carries_the_tip_from_before_a_pause() {
     let mut world = World::new();
     world.pool.wait = Duration::from_secs(60);
-    let intent = world.first(1);
+    let intent = world.changed(&world.first(1), |it| it.deadline = 600_000);
     world.prove(&intent);
-    world.run(10);
+    world.run(crate::world::GRANT_MS);
     world.freeze(5000);
     (0..40).for_each(|_| world.ledger.close(world.clock_ms()));
     let height = world.ledger.height();

@@ -159,20 +159,18 @@ fn a_reservation_lasts_as_long_as_patience_that_grew_in_small_steps_at_any_gatew
         let payment = network.payments(1);
         for world in 0..2 {
             let pool = &mut network.at(world).pool;
-            (pool.wait, pool.quote) = (3 * QUEUE, Some(Duration::from_secs(5)));
+            (pool.wait, pool.quote) = (Duration::from_secs(22), Some(Duration::from_secs(5)));
         }
         network.at(0).prove_with(&payment[0], GOOD_WITNESS, 16_000);
-        let mut phone = None;
-        for _ in 0..40 {
+        for _ in 0..24 {
             network.run(500);
             let world = network.at(gateway);
-            phone = Some(world.prove_with(&payment[0], GOOD_WITNESS, 16_000));
+            world.prove_with(&payment[0], GOOD_WITNESS, 16_000);
         }
         // Only its keeper has it from here on, by the reservation's time.
         network.stopped = vec![1];
         network.run(11_000);
         assert_eq!(network.committed(&payment), 1, "{gateway}");
-        drop(phone);
     }
 }
 

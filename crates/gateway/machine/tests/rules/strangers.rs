@@ -370,7 +370,7 @@ fn a_payment_that_was_accepted_is_told_of_a_freeze_and_outlasts_it() {
     let intent = world.first(1);
     (world.pool.wait, world.ledger.frozen) = (Duration::from_secs(2), Some(intent.account()));
     let phone = world.prove(&intent);
-    world.run(100);
+    world.run(crate::world::GRANT_MS);
     assert!(phone.is_accepted());
     let asker = world.await_outcome(&intent, 20_000);
     world.run(2500);

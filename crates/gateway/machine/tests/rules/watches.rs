@@ -207,6 +207,7 @@ fn a_mailbox_with_too_many_notes_in_a_block_is_read_from_a_replica() {
 #[test]
 fn a_job_that_was_proved_blind_is_neither_sent_nor_promised_until_its_row_has_come() {
     let mut world = World::new();
+    world.pool.is_all_in_reach = true;
     let real = world.first(1);
     world.commit_elsewhere(&real);
     world.run(200);
