@@ -37,6 +37,7 @@ mod publish;
 mod reads;
 mod register;
 mod restore;
+mod roster;
 pub mod rules;
 mod run;
 mod salvage;

@@ -1,14 +1,9 @@
 //! Carries offers from a gRPC stream to the machine or the leader, and grants back.
 
-use std::{
-    future::ready,
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll},
-};
+use std::{future::ready, sync::Arc};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tally_api::{
     Cause, Refusal,
     pb::{Grant, Offered, replica_client::ReplicaClient},
@@ -23,9 +18,11 @@ use crate::{
     driver::{Driver, StreamNews},
     links::Links,
     machine::{Offer, Sender},
+    roster::while_leased,
     rules::StreamId,
 };
 
+type Offerings = BoxStream<'static, Result<Offered, Status>>;
 pub type Grants = BoxStream<'static, Result<Grant, Status>>;
 
 #[derive(Clone)]
@@ -42,11 +39,7 @@ impl Offers {
             Role::Replica => Sender::Direct,
             _ => Sender::Gateway,
         };
-        let offers = Offerings {
-            stream: offers,
-            roster: self.roster.clone(),
-            lease: (by.role == Role::Gateway).then(|| (by.index, self.roster.lapses(by.index))),
-        };
+        let offers = while_leased(self.roster.clone(), by, offers).boxed();
         let mut open = self.open(sender);
         let routed = open.wait_for(|news| news.grant.is_some() || news.relay_to.is_some());
         if let Some(leader) = routed.await?.relay_to {
@@ -108,31 +101,6 @@ impl Offers {
         };
         let ends = stream::select(stream::once(ended), failure);
         Ok(stream::select(grants, ends.map(Err)).boxed())
-    }
-}
-
-/// Fails at the first batch that comes after its gateway's lease has lapsed. The gateway then offers
-/// again those that it still stands by.
-struct Offerings {
-    stream: Streaming<Offered>,
-    roster: Arc<Roster>,
-    /// The gateway, and how often its lease had lapsed when the stream was opened.
-    lease: Option<(u32, u64)>,
-}
-
-impl Stream for Offerings {
-    type Item = Result<Offered, Status>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        let next = self.stream.poll_next_unpin(context);
-        if let (Poll::Ready(Some(Ok(offered))), Some((gateway, lapses))) = (&next, self.lease)
-            && !offered.entries.is_empty()
-            && self.roster.lapses(gateway) != lapses
-        {
-            let why = "this gateway was silent for too long, so its batches may be out of date";
-            return Poll::Ready(Some(Err(Refusal::new(Cause::Unavailable, why).into())));
-        }
-        next
     }
 }
 

@@ -40,7 +40,8 @@ use crate::{
     reads::Reads,
     register::Registrar,
     restore::{self, Joined, Restore, StartOver},
-    rules::Purpose,
+    roster,
+    rules::{Callers, Purpose},
     salvage::SetAside,
     service::{self, Service},
     storage::{self, LogFault, Storage},
@@ -297,12 +298,7 @@ async fn start(
             .map_or(Ok(()), |error| Err(error.into()))
     });
 
-    let weak_driver = Arc::downgrade(&driver);
-    let roster = Arc::new(tally_node::roster::Roster::new(move |gateway, block| {
-        if let Some(driver) = weak_driver.upgrade() {
-            driver.tell(|machine, now| machine.handle_call(now, gateway, block));
-        }
-    }));
+    let roster = roster::new(&driver);
     let for_relays = new_links();
     stages.task(for_relays.clone().keep_open());
     let offers = Offers {
@@ -327,6 +323,7 @@ async fn start(
         registrar: registrar.clone(),
         feeds: feeds.clone(),
     };
+    let outages = service::outages(driver.clone());
     let jobs = jobs::start(&folder.data_dir(), &driver, new_links(), stages);
     let egress = driver.egress.clone();
     let server = InternalServer::on_chain(&folder.tls, restore.chain())
@@ -355,6 +352,7 @@ async fn start(
         )
         .service(Paced(jobs.store_server(), egress.clone()), Jobs::CALLERS)
         .service(jobs.operators_server(), &[Role::Operator])
+        .service(outages, &Callers::ROLES)
         .service(feeds.into_server(), service::CLIENTS)
         .service(restore.service(), restore::CALLERS)
         .service(restore.witness_service(), restore::WITNESSES)

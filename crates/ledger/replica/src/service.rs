@@ -1,4 +1,4 @@
-//! The `Replica` service, which gateways and operators call.
+//! The `Replica` and `Outages` services, which the other servers and operators call.
 
 use std::sync::Arc;
 
@@ -7,7 +7,8 @@ use tally_api::{
     MAX_MESSAGE_BYTES,
     pb::{
         AccountsPage, AccountsRequest, BlockSummary, Copied, CopyTaken, FollowRequest, Offered,
-        OrderRequest, OrderResponse,
+        OrderRequest, OrderResponse, VouchTaken, Vouched,
+        outages_server::{Outages, OutagesServer},
         replica_server::{Replica, ReplicaServer},
     },
 };
@@ -17,6 +18,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
     authority,
+    driver::Driver,
     feed::service::Feeds,
     offers::{Grants, Offers},
     register::Registrar,
@@ -114,5 +116,18 @@ impl Replica for Service {
     ) -> Result<Response<Self::AccountsStream>, Status> {
         Peer::require(&request, CLIENTS)?;
         Ok(self.feeds.accounts(request.get_ref())?.into())
+    }
+}
+
+pub fn outages(driver: Arc<Driver>) -> OutagesServer<Driver> {
+    OutagesServer::from_arc(driver)
+}
+
+#[tonic::async_trait]
+impl Outages for Driver {
+    async fn vouch(&self, request: Request<Vouched>) -> Result<Response<VouchTaken>, Status> {
+        let (caller, block) = (Peer::of(&request)?, request.get_ref().block);
+        self.tell(|machine, now| machine.handle_call(now, caller, block));
+        Ok(VouchTaken {}.into())
     }
 }

@@ -14,22 +14,28 @@ use tally_protocol::{CheckedHeader, Keyring, SignedHeader, decode, encode};
 use tally_timing::READING_LIFE;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::NodeFolder;
+use crate::{NodeFolder, Voucher};
 
 const FILE: &str = "last-header";
 
 /// Clones share it.
 #[derive(Clone, Default)]
-pub struct LastHeader(Arc<Mutex<Option<CheckedHeader>>>);
+pub struct LastHeader(Arc<Mutex<Option<CheckedHeader>>>, Voucher);
 
 impl LastHeader {
     /// The header's proof is its checksum. A file that is missing or damaged only witnesses less.
     pub fn of(folder: &NodeFolder) -> Self {
         let bytes = fs::read(folder.path().join(FILE)).unwrap_or_default();
-        Self(Arc::new(check(&bytes, folder.keyring()).into()))
+        Self(Arc::new(check(&bytes, folder.keyring()).into()), Voucher::default())
     }
 
-    /// It never ends. Nothing waits for the file, and a folder that cannot be written does without.
+    /// Saves it, and vouches for its age in an outage. It never ends.
+    pub async fn run(self, folder: NodeFolder) {
+        let path = folder.path().into();
+        tokio::join!(self.1.clone().run(folder), self.keep_saving(path));
+    }
+
+    /// Nothing waits for the file, and a folder that cannot be written does without.
     pub async fn keep_saving(self, folder: PathBuf) {
         let mut saved = None;
         loop {
@@ -45,6 +51,7 @@ impl LastHeader {
     }
 
     pub fn note(&self, header: &CheckedHeader) {
+        self.1.note(header.clock_ms);
         let place = |it: &CheckedHeader| (it.restored_ms, it.height);
         let mut last = self.0.lock();
         if last.as_ref().map(place) < Some(place(header)) {

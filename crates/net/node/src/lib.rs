@@ -28,6 +28,7 @@ pub mod status;
 pub mod testing;
 pub mod threads;
 mod tls;
+mod vouching;
 mod warm_channel;
 pub mod witness;
 
@@ -46,4 +47,5 @@ pub use status::NodeStatus;
 pub use tally_client::{channel::Endpoint, names};
 pub use tally_config::{CertifiedKey, ClientFile, Secret, SecretName, files};
 pub use tls::{Certificate, Tls};
+pub use vouching::Voucher;
 pub use warm_channel::WarmChannel;

@@ -96,6 +96,9 @@ impl Auditor {
         );
         entered.context("could not keep old nullifiers in a scratch file")?;
         let report = &mut self.books.report;
+        if let Some(replay) = &self.replay {
+            report.held_back = replay.held_back.counts;
+        }
         for what in bad_proofs {
             report.flag(|it| &mut it.bad_proofs, format_args!("{what}"));
         }

@@ -8,6 +8,8 @@ use tally_protocol::JudgedEntry;
 use tally_protocol::{Block, Close, Entry, Genesis, Header};
 use tempfile::TempDir;
 
+use crate::held_back::Rejections;
+
 /// Old eras go to a scratch folder after this many notes, so that a long chain fits in memory.
 const NOTES_BETWEEN_SPILLS: u64 = 1 << 24;
 
@@ -15,6 +17,7 @@ pub(crate) struct Replay {
     ledger: Ledger,
     scratch: Option<(Checkpoints, Option<TempDir>)>,
     spilled_at: u64,
+    pub held_back: Rejections,
 }
 
 impl Replay {
@@ -23,6 +26,7 @@ impl Replay {
             ledger: at_genesis,
             scratch: None,
             spilled_at: NOTES_BETWEEN_SPILLS * DEFAULT_RESIDENT_ERAS as u64,
+            held_back: Rejections::default(),
         }
     }
 
@@ -34,6 +38,7 @@ impl Replay {
             ledger: Ledger::from_checkpoint(genesis, latest)?,
             spilled_at: latest.header().next_position(),
             scratch: Some((checkpoints, None)),
+            held_back: Rejections::default(),
         })
     }
 
@@ -59,6 +64,10 @@ impl Replay {
         };
         if !block.entries.iter().zip(&applied.verdicts).all(agrees) {
             return Ok(Some("choice of transactions"));
+        }
+        let intents = entries.iter().flat_map(Entry::intents);
+        for (intent, verdict) in intents.zip(applied.verdicts.iter().flatten()) {
+            self.held_back.enter(intent, *verdict);
         }
         if header.next_position() >= self.spilled_at + NOTES_BETWEEN_SPILLS {
             self.spill()

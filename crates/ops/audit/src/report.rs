@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::HeldBack;
+
 /// Violations past this many are counted but not described.
 const MAX_FINDINGS: usize = 20;
 
@@ -15,6 +17,8 @@ pub struct Report {
     pub transactions: u64,
     /// Copies of transactions that were ordered but not accepted.
     pub rejected: u64,
+    /// Those of them that were rejected only for a reservation, which no block shows.
+    pub held_back: HeldBack,
     pub accounts: u64,
     pub notes_made: u64,
     pub notes_spent: u64,
@@ -86,6 +90,10 @@ impl fmt::Display for Report {
         writeln!(f, "blocks        0 to {height}, with {batches} batches")?;
         let (good, bad) = (self.transactions, self.rejected);
         writeln!(f, "transactions  {good} committed, {bad} rejected")?;
+        if self.held_back.rejections > 0 {
+            let HeldBack { rejections, lost_to_a_rival: lost, committed_later: later } = self.held_back;
+            writeln!(f, "held back     {rejections} of those by reservations: {lost} lost to a rival, {later} committed later")?;
+        }
         writeln!(f, "accounts      {}", self.accounts)?;
         let (made, spent) = (self.notes_made, self.notes_spent);
         writeln!(f, "notes         {made} made, {spent} spent")?;

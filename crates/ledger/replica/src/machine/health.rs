@@ -123,6 +123,11 @@ impl Replica {
     pub fn progress(&self, now: Duration, date_ms: u64) -> ProgressResponse {
         let own = self.health.slowness.own_report();
         let chain_clock = (self.timeline.reckoning(now)).or(self.health.clocks.recalled(now));
+        let calls = |role| match self.timeline.needs_outage() {
+            true => self.health.callers.own(now, role),
+            false => Vec::new(),
+        };
+        let [gateway_calls, dispatcher_calls, mirror_calls] = Callers::ROLES.map(calls);
         ProgressResponse {
             serving_tip: self.serves(now).then_some(self.height()),
             attested: self.attested(),
@@ -131,10 +136,9 @@ impl Replica {
             possible_voters: self.log.possible_voters.bits(),
             clock_ms: date_ms,
             chain_clock,
-            gateway_calls: match self.timeline.needs_outage() {
-                true => self.health.callers.own(now),
-                false => Vec::new(),
-            },
+            gateway_calls,
+            dispatcher_calls,
+            mirror_calls,
             dated_clock: (self.health.clocks.dated(date_ms))
                 .filter(|_| self.timeline.needs_outage()),
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
@@ -190,7 +194,10 @@ impl Replica {
         };
         (health.clocks).handle_reading(now, peer, asked_at, reading);
         if now < asked_at + READING_LIFE {
-            (health.callers).handle_peers(now, peer, &answer.gateway_calls);
+            let calls = [&answer.gateway_calls, &answer.dispatcher_calls, &answer.mirror_calls];
+            for (role, calls) in Callers::ROLES.into_iter().zip(calls) {
+                health.callers.handle_peers(now, peer, role, calls);
+            }
         }
         if let Some(reckoning) = answer.chain_clock
             && self.is_caught_up

@@ -3,7 +3,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use tally_api::{Refusal, pb::LastBlock};
+use tally_api::{Refusal, pb::BlockAge};
+use tally_node::Peer;
 use tally_consensus::Position;
 use tally_ledger::View;
 use tally_protocol::{Change, Directive, Entry, Header, LIFETIME_BLOCKS};
@@ -36,7 +37,7 @@ pub struct Lead {
     resume_at: Duration,
     /// The chain clock has to leap, and some server may not know what a leap is.
     pub awaits_upgrade: bool,
-    /// It has to leap, unless a gateway that is yet to call has measured the outage.
+    /// It has to leap, unless a node that is yet to call has measured the outage.
     pub awaits_gateways: bool,
 }
 
@@ -118,9 +119,9 @@ impl Replica {
         }
     }
 
-    /// A gateway has called the roster, and says how old its newest block is.
-    pub fn handle_call(&mut self, now: Duration, gateway: u32, block: Option<LastBlock>) {
-        self.health.callers.handle_call(now, gateway, block);
+    /// A gateway, dispatcher or mirror says how old its newest block is.
+    pub fn handle_call(&mut self, now: Duration, caller: Peer, block: Option<BlockAge>) {
+        self.health.callers.handle_call(now, caller, block);
     }
 
     /// Gives no promise credit for a while, and returns how many reservations stand or may yet be granted.
@@ -181,20 +182,22 @@ impl Replica {
         if must_leap {
             tracing::warn!("no replica could measure the outage, so the chain clock leaps");
         }
-        let gateways = self.health.callers.expected.len();
+        let gateways = self.health.callers.expected_gateways();
         self.lead.sequencer = Closer::new(now, &self.timeline, outage)
             .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways));
         self.lead.promising = Promising::new(now, self.timeline.height());
     }
 
-    /// Whether a gateway that has not called yet may have accepted payments, and measure the outage.
+    /// Whether a node that has not called yet may measure the outage, and so spare the payments under way.
     fn may_spare_payments(&self, now: Duration) -> bool {
         // A resume leaps in any case. Otherwise the operator's order counts once the alarm says so.
         let is_waived = self.has_operators_order
             && (self.health.permit.hold.is_some() || self.lead.is_overdue(now));
-        // No gateway promises in a ledger's first blocks.
-        self.health.callers.are_awaited(now, &self.health.clocks)
-            && self.timeline.height() > LIFETIME_BLOCKS
+        // Gateways of release 0.6.0 keep promises of their own.
+        let has_promises = self.standing.count > 0 || !self.standing.are_allowed;
+        // In a ledger's first blocks no gateway may have been started yet.
+        (self.health.callers).are_awaited(now, &self.health.clocks, has_promises)
+            && (self.timeline.height() > LIFETIME_BLOCKS || self.standing.count > 0)
             && !is_waived
     }
 

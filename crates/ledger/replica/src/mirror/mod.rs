@@ -13,11 +13,12 @@ pub(crate) mod source;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tally_api::adopt_charter;
 use tally_archive::Archive;
 use tally_consensus::{MAX_REPLICAS, Staging};
-use tally_node::{InternalServer, NodeFolder, NodeStatus, metrics, status};
+use tally_node::{InternalServer, NodeFolder, NodeStatus, Voucher, metrics, status};
 use tally_proof::Verifier;
 use tally_protocol::{Header, HeaderChecker, decode};
 use tally_timing::SLOWEST_ANSWER;
@@ -99,7 +100,9 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<()> {
         headers: HeaderChecker::new(folder.keyring().clone()),
         staging: Staging::new(&data.path, check_checkpoint),
         stall: Mutex::default(),
+        voucher: Voucher::default(),
     });
+    stages.task(driver.voucher.clone().run(folder.clone()).map(Ok));
     let (serving, for_leases) = (driver.serving.clone(), Links::to_any_chain(folder));
     for replica in 0..MAX_REPLICAS {
         stages.task(driver.clone().keep_asking(for_leases.clone(), replica));
@@ -173,6 +176,7 @@ struct Driver {
     headers: HeaderChecker,
     staging: Staging,
     stall: Mutex<Stall>,
+    voucher: Voucher,
 }
 
 impl Driver {
@@ -211,8 +215,10 @@ impl Driver {
             .await??
             .into_inner();
         adopt_charter(keyring, &answer.charter)?;
+        let tip = self.check(&answer.header)?;
+        self.voucher.note(tip.clock_ms);
         Ok(Lease {
-            tip: self.check(&answer.header)?,
+            tip,
             time_left: Duration::from_micros(answer.time_left_us),
             is_leaders: answer.leads,
         })

@@ -3,10 +3,12 @@
 mod beginning;
 mod closing;
 mod credits;
+mod jobs;
 mod leading;
 mod mirroring;
 mod outages;
 mod pacing;
+mod promising;
 mod proving;
 mod quorum;
 mod slowness;

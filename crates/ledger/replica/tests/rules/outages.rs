@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use tally_api::pb::LastBlock;
+use tally_api::pb::BlockAge;
 use tally_consensus::ReplicaSet;
+use tally_node::{Peer, Role};
 use tally_protocol::{ChainTime, Header, testing::TestNetwork};
 use tally_replica::{
     rules::{Callers, ClockNote, Clocks, Outage, Reading, Uptime},
@@ -83,8 +84,8 @@ fn last_block() -> Header {
     }
 }
 
-fn aged(age_ms: u64) -> Option<LastBlock> {
-    Some(LastBlock {
+fn aged(age_ms: u64) -> Option<BlockAge> {
+    Some(BlockAge {
         clock_ms: LAST_MS,
         age_ms,
     })
@@ -92,7 +93,7 @@ fn aged(age_ms: u64) -> Option<LastBlock> {
 
 fn expecting(gateways: u32) -> Callers {
     let mut callers = Callers::default();
-    callers.expected = (0..gateways).collect();
+    callers.expected = (0..gateways).map(Peer::gateway).collect();
     callers
 }
 
@@ -101,9 +102,9 @@ fn a_gateway_measures_an_outage_only_if_the_date_agrees() {
     let last = last_block();
     let outage = |age_ms, by_date_ms| {
         let mut callers = expecting(1);
-        assert!(callers.are_awaited(SECOND, &Clocks::default()));
-        callers.handle_call(SECOND, 0, aged(age_ms));
-        assert!(!callers.are_awaited(SECOND, &Clocks::default()));
+        assert!(callers.are_awaited(SECOND, &Clocks::default(), true));
+        callers.handle_call(SECOND, Peer::gateway(0), aged(age_ms));
+        assert!(!callers.are_awaited(SECOND, &Clocks::default(), true));
         callers.outage(SECOND, last.time_ms + by_date_ms, &last, &Clocks::default())
     };
     assert_eq!(outage(30_000, 30_500), Outage::Measured(30 * SECOND));
@@ -115,23 +116,23 @@ fn a_gateway_measures_an_outage_only_if_the_date_agrees() {
 #[test]
 fn a_leap_waits_for_the_first_gateway_however_late_and_then_for_a_while_for_the_rest() {
     let (mut callers, late) = (expecting(3), 3600 * SECOND);
-    assert!(callers.are_awaited(late, &Clocks::default()));
-    callers.handle_call(late, 0, None);
-    callers.handle_call(late + 9 * SECOND, 1, None);
-    assert!(callers.are_awaited(late + 9 * SECOND, &Clocks::default()));
-    assert!(!callers.are_awaited(late + 10 * SECOND, &Clocks::default()));
-    callers.handle_call(late + 9 * SECOND, 2, None);
-    assert!(!callers.are_awaited(late + 9 * SECOND, &Clocks::default()));
+    assert!(callers.are_awaited(late, &Clocks::default(), true));
+    callers.handle_call(late, Peer::gateway(0), None);
+    callers.handle_call(late + 9 * SECOND, Peer::gateway(1), None);
+    assert!(callers.are_awaited(late + 9 * SECOND, &Clocks::default(), true));
+    assert!(!callers.are_awaited(late + 10 * SECOND, &Clocks::default(), true));
+    callers.handle_call(late + 9 * SECOND, Peer::gateway(2), None);
+    assert!(!callers.are_awaited(late + 9 * SECOND, &Clocks::default(), true));
 }
 
 #[test]
 fn a_gateway_that_reaches_only_a_follower_counts_and_so_does_its_word_before_a_restart() {
     let (last, mut follower, mut leader) = (last_block(), expecting(1), expecting(1));
-    follower.handle_call(SECOND, 0, aged(30_000));
-    follower.handle_call(2 * SECOND, 0, None);
-    leader.handle_peers(7 * SECOND, 1, &follower.own(3 * SECOND));
+    follower.handle_call(SECOND, Peer::gateway(0), aged(30_000));
+    follower.handle_call(2 * SECOND, Peer::gateway(0), None);
+    leader.handle_peers(7 * SECOND, 1, Role::Gateway, &follower.own(3 * SECOND, Role::Gateway));
     assert!(
-        !leader.are_awaited(7 * SECOND, &Clocks::default()) && leader.own(7 * SECOND).is_empty()
+        !leader.are_awaited(7 * SECOND, &Clocks::default(), true) && leader.own(7 * SECOND, Role::Gateway).is_empty()
     );
     let outage = leader.outage(8 * SECOND, last.time_ms + 33_000, &last, &Clocks::default());
     assert_eq!(outage, Outage::Measured(33 * SECOND));
@@ -169,7 +170,7 @@ fn dates(moved_ms: &[u64]) -> (Clocks, u64) {
 fn most_replicas_dates_confirm_a_gateways_count_and_neither_one_date_nor_dates_alone_will_do() {
     let outage = |age_ms: Option<u64>, moved_ms: [u64; 3]| {
         let (mut callers, (clocks, date_ms)) = (expecting(1), dates(&moved_ms));
-        callers.handle_call(SECOND, 0, age_ms.and_then(aged));
+        callers.handle_call(SECOND, Peer::gateway(0), age_ms.and_then(aged));
         callers.outage(SECOND, date_ms, &last_block(), &clocks)
     };
     for wrong in 0..3 {
@@ -189,9 +190,46 @@ fn most_replicas_dates_confirm_a_gateways_count_and_neither_one_date_nor_dates_a
 #[test]
 fn a_gateways_count_waits_a_while_for_the_date_of_a_replica_that_is_late() {
     let (mut callers, (two, _), (all, _)) = (expecting(1), dates(&[0; 2]), dates(&[0; 3]));
-    callers.handle_call(SECOND, 0, None);
-    assert!(!callers.are_awaited(SECOND, &two));
-    callers.handle_call(SECOND, 0, aged(30_000));
-    assert!(callers.are_awaited(SECOND, &two) && !callers.are_awaited(SECOND, &all));
-    assert!(!callers.are_awaited(11 * SECOND, &two));
+    callers.handle_call(SECOND, Peer::gateway(0), None);
+    assert!(!callers.are_awaited(SECOND, &two, true));
+    callers.handle_call(SECOND, Peer::gateway(0), aged(30_000));
+    assert!(callers.are_awaited(SECOND, &two, true) && !callers.are_awaited(SECOND, &all, true));
+    assert!(!callers.are_awaited(11 * SECOND, &two, true));
+}
+
+#[test]
+fn two_roles_measure_an_outage_without_the_dates_and_one_role_never_does() {
+    let (last, [gateway, dispatcher, mirror]) = (last_block(), Callers::ROLES);
+    let outage = |calls: &[(Role, u64)], by_date_ms| {
+        let mut callers = expecting(1);
+        for (index, (role, age_ms)) in (0..).zip(calls) {
+            callers.handle_call(SECOND, Peer::new(*role, index), aged(*age_ms));
+        }
+        callers.outage(SECOND, last.time_ms + by_date_ms, &last, &Clocks::default())
+    };
+    let measured = Outage::Measured(30 * SECOND);
+    for role in Callers::ROLES {
+        assert_eq!(outage(&[(role, 30_000)], 30_500), measured);
+        assert_eq!(outage(&[(role, DAY_MS); 9], 30_500), Outage::Unmeasured);
+    }
+    for [one, other] in [[gateway, dispatcher], [gateway, mirror], [dispatcher, mirror]] {
+        assert_eq!(outage(&[(one, 30_000), (other, 29_000)], 4000), measured);
+        assert_eq!(outage(&[(one, 30_000), (other, 20_000)], 4000), Outage::Unmeasured);
+    }
+    let with_a_thief = [(gateway, DAY_MS), (gateway, DAY_MS), (mirror, 30_000), (dispatcher, 30_000)];
+    assert_eq!(outage(&with_a_thief, 4000), measured);
+}
+
+#[test]
+fn a_node_that_stays_away_is_awaited_for_long_only_while_there_are_promises() {
+    let (mut callers, clocks) = (expecting(1), Clocks::default());
+    callers.expected.extend([Peer::dispatcher(0), Peer::mirror(0)]);
+    // No payment can come through a dispatcher, so its call starts no wait.
+    callers.handle_call(SECOND, Peer::dispatcher(0), None);
+    assert!(callers.are_awaited(60 * SECOND, &clocks, false));
+    callers.handle_call(60 * SECOND, Peer::gateway(0), None);
+    assert!(!callers.are_awaited(61 * SECOND, &clocks, false));
+    assert!(callers.are_awaited(69 * SECOND, &clocks, true));
+    callers.handle_call(69 * SECOND, Peer::mirror(0), None);
+    assert!(!callers.are_awaited(69 * SECOND, &clocks, true));
 }

@@ -3,5 +3,6 @@ mod controls;
 mod model;
 mod properties;
 mod register;
+mod reservations;
 mod rules;
 mod support;
