@@ -1,29 +1,23 @@
 //! The state machine: from genesis or a checkpoint, one block at a time.
 
-use std::collections::VecDeque;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::{io, mem};
 
 use rayon::prelude::*;
 use tally_protocol::{
-    AccountId, ChainTime, Close, Entry, FIRST_VERSION, FundedAccount, Genesis, Header, JudgedEntry,
-    ListTree, Orders, RELEASE, VERSION, entries_hash,
+    Close, Entry, FundedAccount, Genesis, Header, JudgedEntry, ListTree, Orders, RELEASE, VERSION,
 };
 
 use crate::eras::Eras;
 use crate::funding::{FundingError, Rows};
-use crate::judge::{Judge, Verdict, current_state};
+use crate::judge::Verdict;
 use crate::leaves::Account;
+use crate::open_block::OpenBlock;
+use crate::retired::Retired;
 use crate::tree::Tree;
-use crate::view::{ACCOUNTS_ARE_IN_MEMORY, State, Summary};
-use crate::{
-    Checkpoint, JudgedBlock, ReservationChanges, Reservations, StorageError, View, workers,
-};
-
-/// Earlier states that the ledger waits for readers to drop. One that is held for longer is freed
-/// on another thread.
-const MOST_RETIRED: usize = 3;
+use crate::view::{State, Summary};
+use crate::{Checkpoint, ReservationChanges, StorageError, View, workers};
 
 /// Cloning is cheap, and the clone goes its own way.
 #[derive(Clone, Debug)]
@@ -31,11 +25,9 @@ pub struct Ledger {
     view: View,
     /// The height of the checkpoint whose files the old eras read from.
     adopted: u64,
-    /// The states just before `view`, oldest first. A block writes into the memory of those that
-    /// nobody else holds.
-    retired: VecDeque<View>,
-    /// How many keys the latest block named.
-    keys: usize,
+    retired: Retired,
+    /// What has been prepared of the next block.
+    open: Option<OpenBlock>,
 }
 
 /// Where a block's entries come from, which decides how reservations bear on them.
@@ -72,6 +64,8 @@ pub struct Applied {
     /// For each accepted transaction, the block of its account's transaction before, or 0.
     pub links: Vec<u64>,
     pub reservations: ReservationChanges,
+    /// So many of the verdicts were [prepared](Ledger::prepare).
+    pub judged_early: usize,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -173,8 +167,8 @@ impl Ledger {
         Self {
             adopted: view.height(),
             view,
-            retired: VecDeque::new(),
-            keys: 0,
+            retired: Retired::default(),
+            open: None,
         }
     }
 
@@ -196,35 +190,45 @@ impl Ledger {
         entries: &[Entry],
         close: &Close,
     ) -> Result<Applied, ApplyError> {
-        let parent = &*self.view.0;
-        let height = parent.summary.header.height + 1;
-        let version = self.view.next_version();
-        if version > VERSION {
-            return Err(ApplyError::UnknownRules { version, height });
-        }
-        let least_release = self.view.register().least_release();
-        if least_release > RELEASE {
-            return Err(ApplyError::Outdated(least_release));
-        }
-        let intents = entries.iter().flat_map(Entry::intents);
-        let keys: usize = intents.map(|intent| 1 + intent.nullifiers().len()).sum();
-        let mut dead = Vec::new();
-        for View(state) in mem::take(&mut self.retired) {
-            match Arc::try_unwrap(state) {
-                Ok(state) => dead.push(state),
-                Err(state) => self.retired.push_back(View(state)),
-            }
-        }
-        let work = keys.max(mem::replace(&mut self.keys, keys) / 4);
-        let (state, applied) = workers::run_for(work, || {
-            next_block(parent, source, entries, version, close, dead)
-        })?;
-        if self.retired.len() == MOST_RETIRED {
-            self.retired.pop_front();
-        }
-        self.retired
-            .push_back(mem::replace(&mut self.view, View(Arc::new(state))));
+        let prepared = self.open.take();
+        self.check_rules()?;
+        let open = prepared.filter(|it| it.begins(source, entries, close));
+        let open = open.unwrap_or_else(|| self.open_block());
+        let (state, applied) = open.close(source, entries, close, &mut self.retired)?;
+        self.view = View(Arc::new(state));
+        self.retired.forget_old(self.view.height());
         Ok(applied)
+    }
+
+    /// Does what it can of the next [`Self::apply_from`] the log, whose entries begin with these.
+    /// That call then takes less time, and has the same result whatever this one was given.
+    pub fn prepare(&mut self, entries: &[Entry]) -> Result<(), ApplyError> {
+        let prepared = self
+            .open
+            .take()
+            .filter(|it| entries.starts_with(it.entries()));
+        self.check_rules()?;
+        let mut open = prepared.unwrap_or_else(|| self.open_block());
+        open.prepare(entries, &mut self.retired)?;
+        self.open = Some(open);
+        Ok(())
+    }
+
+    fn check_rules(&self) -> Result<(), ApplyError> {
+        let (version, height) = (self.view.next_version(), self.view.height() + 1);
+        let least_release = self.view.register().least_release();
+        if version > VERSION {
+            Err(ApplyError::UnknownRules { version, height })
+        } else if least_release > RELEASE {
+            Err(ApplyError::Outdated(least_release))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn open_block(&mut self) -> OpenBlock {
+        self.retired.forget_from(self.view.height());
+        OpenBlock::after(&self.view)
     }
 
     /// Frees the memory of old eras that `checkpoint`, one of this ledger's own, now holds on disk.
@@ -248,141 +252,8 @@ impl Ledger {
             eras: state.eras.with(&rebased),
         }));
         // They may hold a whole era, which no block should wait to free.
-        self.retired.clear();
+        (self.retired, self.open) = Default::default();
         self.adopted = height;
         Ok(())
     }
-}
-
-fn next_block(
-    parent: &State,
-    source: &Source,
-    entries: &[Entry],
-    version: u8,
-    close: &Close,
-    mut dead: Vec<State>,
-) -> Result<(State, Applied), ApplyError> {
-    let previous = &parent.summary.header;
-    let height = previous.height + 1;
-    let times = previous.next_times(&parent.genesis, version, close);
-    let mut judge = Judge::new(parent, source, entries, version, times.clock_ms)?;
-    let verdicts: Vec<_> = entries.iter().map(|entry| judge.entry(entry)).collect();
-
-    let dead = dead.iter_mut().map(|it| (&mut it.accounts, &mut it.eras));
-    let (mut dead_accounts, mut dead_eras): (Vec<_>, Vec<_>) = dead.unzip();
-    let dead_accounts = |_| dead_accounts.drain(..).map(mem::take).collect();
-    let dead_eras = |era| dead_eras.iter_mut().filter_map(|it| it.take(era)).collect();
-    let write_accounts = || match judge.accounts.commit(height, dead_accounts).pop() {
-        Some((_, accounts)) => accounts,
-        None => parent.accounts.clone(),
-    };
-    let write_eras = || (parent.eras).with(&judge.nullifiers.commit(height, dead_eras));
-    let ((accounts, eras), (transactions, notes)) = rayon::join(
-        || rayon::join(write_accounts, write_eras),
-        || list_trees(entries, &verdicts),
-    );
-
-    let count = |list: &ListTree| {
-        list.leaves()
-            .len()
-            .try_into()
-            .map_err(|_| ApplyError::TooLarge(height))
-    };
-    let (transaction_count, note_count): (u32, u32) = (count(&transactions)?, count(&notes)?);
-    let first_position = previous.next_position();
-    let era_count = parent
-        .genesis
-        .era_count(first_position + u64::from(note_count));
-    let eras = eras.grown_to(era_count as usize);
-    let header = Header {
-        version,
-        network: previous.network,
-        parent: previous.hash(),
-        height,
-        time_ms: times.time_ms,
-        first_position,
-        note_count,
-        transaction_count,
-        supply: judge.supply,
-        account_root: accounts.root(),
-        nullifier_root: eras.root(),
-        note_root: notes.root(),
-        transaction_root: transactions.root(),
-        chain_root: parent.summary.chain.root(),
-        entries_hash: entries_hash(&previous.network, entries),
-        // Only a block without batches raises the least, so nothing was judged by the earlier reading.
-        clock_ms: match version {
-            FIRST_VERSION => 0,
-            _ => ChainTime::from(times.clock_ms)
-                .with_least_leaps(judge.directives.register.least_leaps())
-                .into(),
-        },
-        interval_ms: times.interval_ms,
-        restored_ms: match version {
-            FIRST_VERSION => 0,
-            _ => judge.restored_ms,
-        },
-    };
-    let mut summary = parent.summary.clone().followed_by(header.clone());
-    summary.directives = judge.directives;
-    let reservations = follow_reservations(&mut summary, &accounts, source, entries, &verdicts);
-    let state = State {
-        genesis: parent.genesis.clone(),
-        summary,
-        accounts,
-        eras,
-    };
-    Ok((
-        state,
-        Applied {
-            header,
-            verdicts,
-            transactions,
-            notes,
-            links: judge.links,
-            reservations,
-        },
-    ))
-}
-
-/// `summary` and `accounts` are otherwise as the block leaves them.
-fn follow_reservations(
-    summary: &mut Summary,
-    accounts: &Tree<Account>,
-    source: &Source,
-    entries: &[Entry],
-    verdicts: &[Vec<Verdict>],
-) -> ReservationChanges {
-    let Source::Log { orders } = source else {
-        summary.reservations = Reservations::default();
-        return ReservationChanges::default();
-    };
-    let judged = (entries.iter().flat_map(Entry::read_intents)).zip(verdicts.iter().flatten());
-    summary.reservations.follow(JudgedBlock {
-        height: summary.header.height,
-        clock: summary.header.clock_ms,
-        register: &summary.directives.register,
-        accepted: judged.filter_map(|(intent, verdict)| verdict.is_ok().then_some(intent)),
-        state_of: |id: &AccountId| {
-            let state = current_state(accounts.get(&id.0).expect(ACCOUNTS_ARE_IN_MEMORY).as_ref());
-            (state.nonce, state.commitment)
-        },
-        orders,
-    })
-}
-
-/// The trees of the accepted transactions and of their notes.
-fn list_trees(entries: &[Entry], verdicts: &[Vec<Verdict>]) -> (ListTree, ListTree) {
-    let judged = entries
-        .iter()
-        .flat_map(Entry::read_intents)
-        .zip(verdicts.iter().flatten());
-    // The archive keeps these trees, and budgets its memory by what was accepted.
-    let count = verdicts.iter().flatten().filter(|it| it.is_ok()).count();
-    let (mut ids, mut notes) = (Vec::with_capacity(count), Vec::with_capacity(count));
-    for (intent, _) in judged.filter(|(_, verdict)| verdict.is_ok()) {
-        ids.push(intent.id().into());
-        notes.extend(intent.outputs().map(|output| output.commitment));
-    }
-    rayon::join(|| ListTree::new(ids), || ListTree::new(notes))
 }

@@ -1,8 +1,9 @@
 //! The ledger: one deterministic function from ordered entries to headers, and the state behind it.
 //!
-//! [`Ledger::apply`] judges a whole block and yields a new [`View`]. Views are immutable and share
-//! their structure, so readers and [`Checkpoints::write`] hold one as long as they like without
-//! delaying the next block. Nothing here checks a batch's proof, reads a clock or opens a socket.
+//! [`Ledger::apply`] judges a block and yields a new [`View`], and [`Ledger::prepare`] does most of
+//! that work while the block is still open. Views are immutable and share their structure, so readers
+//! and [`Checkpoints::write`] hold one as long as they like without delaying the next block.
+//! Nothing here checks a batch's proof, reads a clock or opens a socket.
 
 mod checkpoint;
 mod directives;
@@ -13,7 +14,9 @@ mod judge;
 mod leaves;
 mod ledger;
 mod manifest;
+mod open_block;
 mod reservations;
+mod retired;
 mod touched;
 mod tree;
 mod view;

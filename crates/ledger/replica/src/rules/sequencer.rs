@@ -16,6 +16,9 @@ use super::{Admission, Closer, NoCredit, PoolWait, StreamId, Timeline};
 /// Entries wait this long for others to share their syncs and messages with. That delays no
 /// payment, since a close takes along whatever waits.
 pub const GATHER_FOR: Duration = HICCUP.checked_div(2).unwrap();
+/// Enough for the ledgers to judge before the close waits only for the rest of its burst.
+const BURST_BYTES: usize = 128 << 10;
+const BURST: Duration = HICCUP.checked_div(32).unwrap();
 /// So much goes at once, which keeps the last write before a close short.
 const GATHER_BYTES: usize = 512 << 10;
 /// What a gateway reported counts for this long.
@@ -197,6 +200,7 @@ impl Sequencer {
             0 => None,
             _ if self.open == OpenBlock::Reserved => None,
             GATHER_BYTES.. => Some(self.gathered_since),
+            BURST_BYTES.. => Some(self.gathered_since + BURST),
             _ => Some(self.gathered_since + GATHER_FOR),
         };
         gathered.into_iter().chain(self.close_due_at()).min()

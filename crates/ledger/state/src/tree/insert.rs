@@ -24,7 +24,7 @@ pub(super) const NO_CHILDREN: [Hash; 2] = [Hash::ZERO; 2];
 
 impl<L: Leaf> Tree<L> {
     /// Inserts or replaces `leaves`, whose keys must strictly increase and have their paths in
-    /// memory. They are newer than all others. It drops `dead`, earlier states of this tree, and uses
+    /// memory. No other is newer than they. It drops `dead`, earlier states of this tree, and uses
     /// their memory.
     pub fn insert(&mut self, leaves: &[L], dead: impl IntoIterator<Item = Self>) {
         debug_assert!(leaves.is_sorted_by(|a, b| a.key() < b.key()));

@@ -54,7 +54,7 @@ impl<L: Leaf> Default for Patch<L> {
 }
 
 impl<L: Leaf> Patch<L> {
-    /// The leaves that were written under `node` at `height` or later, which must be in memory.
+    /// The leaves in memory that were written under `node` at `height` or later.
     pub fn of(node: &Node<L>, depth: usize, height: u64) -> Self {
         let Node::Fork(fork) = node else {
             return Self::Leaves(leaves_since(node, height).into());
@@ -211,6 +211,8 @@ impl<L: Leaf> Part<L> {
         let gather = |side: usize, out: &mut Vec<Self>| {
             let (hash, turns) = (fork.hashes[side], 2 * turns + side as u8);
             match &fork.nodes[side] {
+                // An earlier step of the block has put what it wrote there in the patch.
+                Node::Stored(..) => {}
                 node if node.newest() < height => {}
                 node if usize::from(level) == LEVELS => {
                     out.push(Self::new(

@@ -4,4 +4,5 @@ mod model;
 mod properties;
 mod register;
 mod rules;
+mod steps;
 mod support;

@@ -21,6 +21,8 @@ struct Run {
     accounts: u64,
     /// Keys share this many leading bytes, so that the trees have long one-sided stretches.
     shared_bytes: usize,
+    /// Of the present batch. One whose deadlines are all far off is judged before its close.
+    lifetimes_ms: &'static [u64],
     sent: Vec<Transaction>,
     committed_at: HashMap<IntentId, u64>,
     doomed: BTreeSet<IntentId>,
@@ -41,6 +43,7 @@ impl Run {
             rng,
             chain,
             accounts,
+            lifetimes_ms: &[],
             sent: Vec::new(),
             committed_at: HashMap::new(),
             doomed: BTreeSet::new(),
@@ -99,7 +102,7 @@ impl Run {
             .genesis()
             .clock_at(self.chain.view().header());
         let mut fields = IntentFields {
-            deadline: now + [0, 2, 5, 9000, 9000, 9000].choose(&mut self.rng).unwrap(),
+            deadline: now + self.lifetimes_ms.choose(&mut self.rng).unwrap(),
             new_commitment: scatter(self.rng.random_range(0..4)),
             nullifiers: spent.into_iter().collect(),
             outputs: notes(self.rng.random_range(0..3)),
@@ -153,6 +156,11 @@ impl Run {
         if self.rng.random_bool(0.1) {
             version = 3 - version;
         }
+        self.lifetimes_ms = match self.rng.random_range(0..3) {
+            0 => &[0, 2, 5, 9000, 9000, 9000],
+            1 => &[0, 300, 9000, 9000],
+            _ => &[9000],
+        };
         let count = *[0, 1, 5, 5, 20, 150].choose(&mut self.rng).unwrap();
         let proved = |_| {
             (
@@ -164,13 +172,27 @@ impl Run {
         self.chain.batch_by(gateway, &proved)
     }
 
+    /// Nothing that the ledger is told beforehand may change a block, be it true or not.
+    fn prepare(&mut self, entries: &[Entry]) {
+        for count in 1..=entries.len() {
+            let told = match self.rng.random_range(0..12) {
+                0 => &entries[count / 2..count],
+                1 => &[&entries[..count], &[self.entry()]].concat(),
+                2..5 => continue,
+                _ => &entries[..count],
+            };
+            self.chain.ledger.prepare(told).unwrap();
+        }
+    }
+
     fn block(&mut self) {
-        let entries: Vec<_> = (0..self.rng.random_range(0..3))
+        let entries: Vec<_> = (0..self.rng.random_range(0..4))
             .map(|_| self.entry())
             .collect();
+        self.prepare(&entries);
         let (time_ms, elapsed_ms) = (
             self.chain.view().header().time_ms,
-            self.rng.random_range(1..4),
+            *[1, 2, 3, 1, 2, 3, 400].choose(&mut self.rng).unwrap(),
         );
         let pace = Some(Pace {
             elapsed_ms,
