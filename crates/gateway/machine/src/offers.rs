@@ -285,10 +285,10 @@ impl Offers {
         }
         (self.last_offer, self.was_calm) = (now, is_calm);
         Some(Offered {
-            copied_to: 0,
             entries: batch.cloned().into_iter().collect(),
             pool_wait_ms: millis(pool_wait),
             delay_ms: delay.map(millis),
+            ..Offered::default()
         })
     }
 }

@@ -4,6 +4,7 @@
 
 mod accounts;
 mod check;
+mod legs;
 mod observed;
 mod pace;
 mod receipts;
@@ -23,8 +24,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use futures::future::OptionFuture;
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
-use tally_node::files;
+use tally_node::{Peer, files};
 use tally_protocol::{Grant, Parameters};
 use tokio_util::sync::CancellationToken;
 
@@ -33,7 +35,8 @@ use crate::{
     clock::Clock,
     meter::{GENERATOR, Meter},
     parts::{Merge, Parts, RunName},
-    servers::Settings,
+    servers::{Settings, Switchboard},
+    workload::{Count, Zones},
 };
 
 use self::{
@@ -52,6 +55,10 @@ const SET_UP_PER_ACCOUNT: Duration = Duration::from_micros(1);
 const RATE_PER_SENDER: u64 = 45_000;
 /// What the search makes ready for on each core of a machine that runs the servers too.
 const EXPECTED_RATE_PER_CORE: u64 = 20_000;
+/// A gateway's table is one thread, which keeps up with so many cores of such a machine.
+const CORES_PER_GATEWAY: u32 = 4;
+/// A leader that is silent for this long has been replaced.
+const ELECTION: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -87,6 +94,10 @@ pub struct Args {
     seed: Option<u64>,
     #[arg(long, default_value_t = 3)]
     replicas: u32,
+    /// Put the servers in three zones, with these round trips from a to b, a to c and b to c. The
+    /// leader is in a.
+    #[arg(long, value_name = "MS,MS,MS", value_parser = zones, conflicts_with = "cluster")]
+    zone_rtt_ms: Option<Zones>,
     #[command(flatten)]
     settings: Settings,
     /// Keep the cluster's data under this folder during the run, instead of under --out.
@@ -99,6 +110,11 @@ pub struct Args {
     cluster: Option<PathBuf>,
     #[command(flatten)]
     parts: Parts,
+}
+
+fn zones(text: &str) -> Result<Zones, String> {
+    let ms: Result<Vec<f64>, _> = text.split(',').map(str::parse).collect();
+    ms.map_err(|error| error.to_string())?.try_into()
 }
 
 pub async fn run(args: Args, interrupted: CancellationToken) -> Result<()> {
@@ -128,9 +144,12 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
         return measure(args, &Operator::open(dir)?, accounts, None).await;
     }
     let scratch = setup::scratch_folder(args.data.as_ref().unwrap_or(&args.out))?;
+    let zones = args.zone_rtt_ms.unwrap_or_default();
+    let cores = std::thread::available_parallelism()?.get() as u32;
+    let in_each = (cores / CORES_PER_GATEWAY / zones.count()).max(Shape::default().gateways);
     let shape = Shape {
         replicas: args.replicas,
-        gateways: args.settings.gateways(1, None),
+        gateways: (args.settings).gateways(zones.count(), Some(Count(in_each * zones.count()))),
         provers: 1,
         ..Shape::default()
     };
@@ -138,15 +157,25 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
         allow_timer_proofs: true,
         era_size: args.era_size,
         funded: Some(accounts.in_genesis(args.idle_accounts.into())),
+        route: Some(Arc::new(Switchboard::new(zones)).route(Vec::new())),
         ..args.settings.spec()
     };
-    let cluster = LocalCluster::create(
+    let cluster = LocalCluster::create_in_zones(
         &std::env::current_exe()?,
         &scratch.path().join("network"),
         shape,
         spec,
+        |node| zones.name_for(node),
     )?;
     args.settings.start(&cluster, &cluster.nodes()).await?;
+    while let leader = cluster.wait_for_leader().await?
+        && zones.of(leader) != zones.of(Peer::replica(0))
+    {
+        cluster.pause(leader)?;
+        tokio::time::sleep(ELECTION).await;
+        cluster.resume(leader)?;
+        cluster.wait_ready(&cluster.nodes()).await?;
+    }
     let summary = measure(args, cluster.operator(), accounts, Some(&cluster)).await;
     let exits: String = cluster
         .unordered_exits()
@@ -225,7 +254,12 @@ async fn send(
     };
     let here = (index..senders).step_by(parts as usize);
     let running: Vec<_> = here.map(start_sender).collect::<Result<_>>()?;
-    let mut observed = usage_during(&plan.measured, local).await?;
+    let legs = OptionFuture::from((index == 0).then(|| legs::during(operator, &plan.measured)));
+    let (observed, legs) = tokio::join!(usage_during(&plan.measured, local), legs);
+    let mut observed = Observed {
+        legs: legs.unwrap_or_default(),
+        ..observed?
+    };
     for sender in running {
         observed.merge(sender.await.context("a sender died")??);
     }

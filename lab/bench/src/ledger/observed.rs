@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
+    legs::Leg,
     receipts::ReceiptSet,
     waits::{WaitCounts, grown_to},
 };
@@ -25,6 +26,8 @@ pub(crate) struct Observed {
     pub cpu_ms: BTreeMap<String, u64>,
     /// The same for the largest process, looked at each second.
     pub peak_memory_mb: BTreeMap<String, u64>,
+    /// Only the first part asks the servers.
+    pub legs: Vec<Leg>,
     /// In the whole run.
     pub expired: u64,
     pub receipts_by_height: BTreeMap<u64, ReceiptSet>,
@@ -73,6 +76,7 @@ impl Merge for Observed {
             let ours = self.peak_memory_mb.entry(role).or_default();
             *ours = theirs.max(*ours);
         }
+        self.legs.extend(other.legs);
         self.expired += other.expired;
         for (height, receipts) in other.receipts_by_height {
             self.receipts_by_height

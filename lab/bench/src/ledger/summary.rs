@@ -2,7 +2,9 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use super::{accounts::SeededAccounts, check::Finding, observed::Observed, waits::WaitCounts};
+use super::{
+    accounts::SeededAccounts, check::Finding, legs::Leg, observed::Observed, waits::WaitCounts,
+};
 
 /// `summary.json`. Rates count what happened in the measured seconds.
 #[derive(Serialize)]
@@ -20,6 +22,7 @@ pub(crate) struct Summary {
     max_ms: usize,
     /// The longest time between the first receipts of two blocks.
     longest_stall_ms: u64,
+    legs: Vec<Leg>,
     committed_by_second: Vec<u64>,
     /// By the second of the first submission.
     p99_ms_by_second: Vec<usize>,
@@ -72,6 +75,7 @@ impl Summary {
             committed_by_second: by_second().map(|second| second.committed).collect(),
             p99_ms_by_second: by_second().map(|it| it.waits.quantile_ms(0.99)).collect(),
             bytes_per_tx: observed.committed_bytes / committed.max(1),
+            legs: observed.legs.clone(),
             expired: observed.expired,
             violations: findings.iter().map(|(count, _)| count).sum(),
             findings: findings.into_iter().map(|(_, what)| what).collect(),
@@ -92,6 +96,12 @@ impl fmt::Display for Summary {
         self.findings
             .iter()
             .try_for_each(|finding| writeln!(f, "{finding}"))?;
+        writeln!(
+            f,
+            "{:26}  p50 /  p99 | Nodes' means: least, median, most",
+            "ms"
+        )?;
+        (self.legs.iter()).try_for_each(|leg| writeln!(f, "{leg}"))?;
         write!(f, "Peak MiB")?;
         for (role, megabytes) in &self.peak_memory_mb {
             write!(f, " | {role} {megabytes}")?;

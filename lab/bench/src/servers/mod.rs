@@ -22,6 +22,7 @@ use tally_scaler::{LocalPool, LocalPoolSpec, seed_history};
 use tokio::{runtime::Handle, task::block_in_place};
 
 pub use faults::inflict;
+pub use proxy::Switchboard;
 pub use settings::Settings;
 pub use watch::watch;
 
@@ -30,7 +31,6 @@ use crate::{
     history::{Growth, History},
     workload::{Fault, Target, Workload, Zones},
 };
-use proxy::Switchboard;
 
 const POOL_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
