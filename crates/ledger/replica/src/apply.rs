@@ -1,4 +1,4 @@
-//! The ledger's thread: judges and signs each closed block.
+//! The ledger's thread: judges the open block as its entries commit, and signs it once it is closed.
 
 use std::{
     path::{Path, PathBuf},
@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use tally_consensus::Checkpoint;
 use tally_ledger::Ledger;
 use tally_node::{NodeFolder, Reloaded, Secret, metrics, reload};
-use tally_protocol::SigningKey;
+use tally_protocol::{Entry, SigningKey};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -24,6 +24,7 @@ use crate::{
 const SUMMARIZED_IN_PLACE: u32 = 8000;
 
 pub enum Step {
+    Prepare(Vec<Entry>),
     Apply(ClosedBlock),
     Install(PathBuf, oneshot::Sender<Result<Checkpoint>>),
     Stop,
@@ -65,8 +66,19 @@ impl Applier {
     pub fn run(mut self, steps: mpsc::Receiver<Step>) -> Result<()> {
         let apply_seconds = metrics::histogram("apply_seconds", "The ledger's time for a block");
         let mut summarizing = None;
-        for step in steps {
+        while let Ok(mut step) = steps.recv() {
+            // Any later step has those entries too, or makes them needless.
+            while let Step::Prepare(_) = step
+                && let Ok(later) = steps.try_recv()
+            {
+                step = later;
+            }
             match step {
+                Step::Prepare(entries) => {
+                    self.ledger.prepare(&entries)?;
+                    // To adopt a checkpoint would undo it.
+                    continue;
+                }
                 Step::Apply(block) if !self.stop.is_cancelled() => {
                     let start = Instant::now();
                     summarizing = self.apply(block, summarizing)?;
@@ -86,6 +98,8 @@ impl Applier {
 
     fn apply(&mut self, block: ClosedBlock, before: Summarizing) -> Result<Summarizing> {
         let block = block.apply(&mut self.ledger, &self.driver.keyring)?;
+        metrics::counter("transactions_judged_early", "Before their block's close")
+            .inc_by(block.applied.judged_early as u64);
         finish(before)?;
         let (number, key) = &*self.signer.get();
         let own = block.sign(*number, key);

@@ -158,6 +158,7 @@ impl Driver {
             Output::EndStream(stream, why) => {
                 tell_stream(stream, &|it| it.ended = Some(why.clone()));
             }
+            Output::Prepare(entries) => _ = self.steps.send(Step::Prepare(entries)),
             Output::Apply(block) => _ = self.steps.send(Step::Apply(block)),
             Output::Attested(attested, for_feeds) => {
                 let view = &attested.block.view;

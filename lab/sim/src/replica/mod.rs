@@ -102,8 +102,12 @@ impl Replica {
             blocks_per_flush: 256,
             ..Limits::default()
         };
+        let mut machine =
+            machine::Replica::new(now, index as u32, setting.keyring(), ledger.view());
+        // They cut their blocks into different steps, and must agree all the same.
+        machine.prepare_from([1, 3, usize::MAX][index % 3]);
         Ok(Self {
-            machine: machine::Replica::new(now, index as u32, setting.keyring(), ledger.view()),
+            machine,
             unapplied: VecDeque::new(),
             archive: Archive::open(&dir.join("archive"), bodies.clone(), genesis, limits)?,
             bodies: bodies.writer(),
@@ -289,6 +293,7 @@ impl World {
             }
             Output::Relay { stream, leader } => self.relay(index, stream, leader as usize)?,
             Output::EndStream(stream, refusal) => self.end_stream(index, stream, Some(refusal))?,
+            Output::Prepare(entries) => it.ledger.prepare(&entries)?,
             Output::Apply(block) => {
                 let count = block.entries.iter().flat_map(Entry::intents).count();
                 it.unapplied.push_back(block);

@@ -1,4 +1,5 @@
-//! Gathers committed entries into blocks, and hands those to the ledger as it has room.
+//! Gathers committed entries into blocks, and hands those to the ledger as it has room. A ledger that
+//! keeps up is given the open block's entries too.
 
 use std::{collections::VecDeque, fmt::Display, time::Duration};
 
@@ -13,12 +14,17 @@ use crate::rules::Gathering;
 const MAX_UNPUBLISHED_BLOCKS: u64 = 8;
 /// Closed blocks that may wait here beyond those. Later ones wait in the log.
 const MAX_WAITING_BLOCKS: usize = 2;
+/// Fewer transactions wait for more, or for the close. They take a millisecond or two, and each step
+/// hashes the tops of the trees again.
+pub const LEAST_STEP: usize = 512;
 
 #[derive(Default)]
 pub struct Intake {
     /// The last entry that the log has delivered.
     taken: Option<Position>,
     gathering: Gathering,
+    /// The open block's transactions that the ledger has not been given.
+    unprepared: usize,
     waiting: VecDeque<ClosedBlock>,
     /// The height of the last block that went to the ledger.
     handed_out: u64,
@@ -52,7 +58,9 @@ impl Replica {
                 ));
             }
         };
+        self.intake.unprepared += entry.intents().len();
         if let Some(block) = self.intake.gathering.take(entry, location) {
+            self.intake.unprepared = 0;
             let bytes = block.locations.iter().map(Location::length).sum();
             (self.copying).handle_close(now, bytes, self.keyring.shortest_interval());
             self.intake.waiting.push_back(ClosedBlock {
@@ -92,6 +100,11 @@ impl Replica {
         {
             self.intake.handed_out += 1;
             self.outputs.push_back(Output::Apply(block));
+        }
+        if self.intake.unprepared >= self.least_step && self.is_settled() {
+            self.intake.unprepared = 0;
+            let entries = self.intake.gathering.entries().to_vec();
+            self.outputs.push_back(Output::Prepare(entries));
         }
     }
 }

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use tally_api::{Refusal, pb::Grant};
 use tally_consensus::{ReplicaSet, Status};
 use tally_ledger::View;
-use tally_protocol::{FIRST_VERSION, Keyring};
+use tally_protocol::{Entry, FIRST_VERSION, Keyring};
 
 pub(crate) use self::blocks::adopt_charter_of;
 use self::{attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams};
@@ -54,6 +54,8 @@ pub enum Output {
         leader: u32,
     },
     EndStream(StreamId, Refusal),
+    /// The open block's entries so far, for [`tally_ledger::Ledger::prepare`]. It may be ignored.
+    Prepare(Vec<Entry>),
     /// Answer with [`Replica::handle_signed`] and then [`Replica::handle_applied`], in order.
     Apply(ClosedBlock),
     /// Give the second to the feeds, archive the first, and answer with [`Replica::handle_published`],
@@ -103,6 +105,7 @@ pub struct Replica {
     lead: Lead,
     copying: Copying,
     intake: Intake,
+    least_step: usize,
     attesting: Attesting,
     health: Health,
     outputs: VecDeque<Output>,
@@ -128,6 +131,7 @@ impl Replica {
             lead: Lead::default(),
             copying: Copying::new(now),
             intake: Intake::new(height),
+            least_step: intake::LEAST_STEP,
             attesting: Attesting::new(keyring.majority(), height),
             health: Health::new(now, index, height),
             outputs: VecDeque::new(),
@@ -141,6 +145,11 @@ impl Replica {
     /// Gateways are asked to copy their batches to the followers while blocks bring this much.
     pub fn copy_from(&mut self, bytes_per_second: u64) {
         self.copying.from_bytes_per_second = bytes_per_second;
+    }
+
+    /// For a simulation, whose blocks are small: an open block is judged from this many transactions on.
+    pub fn prepare_from(&mut self, transactions: usize) {
+        self.least_step = transactions.max(1);
     }
 
     /// The log says `leading` or `caught_up` only after it has seen [`Self::is_settled`].

@@ -37,6 +37,11 @@ impl Gathering {
         None
     }
 
+    /// The open block's so far. Its close may leave out a directive.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
     fn close(mut self, close: Close) -> Gathered {
         for place in Entry::left_out_of(&self.entries) {
             self.entries.remove(place);
