@@ -5,4 +5,5 @@ mod properties;
 mod register;
 mod reservations;
 mod rules;
+mod steps;
 mod support;
