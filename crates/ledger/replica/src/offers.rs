@@ -18,11 +18,10 @@ use crate::{
     driver::{Driver, StreamNews},
     links::Links,
     machine::{Offer, Sender},
-    roster::while_leased,
+    roster::Leased,
     rules::StreamId,
 };
 
-type Offerings = BoxStream<'static, Result<Offered, Status>>;
 pub type Grants = BoxStream<'static, Result<Grant, Status>>;
 
 #[derive(Clone)]
@@ -39,7 +38,7 @@ impl Offers {
             Role::Replica => Sender::Direct,
             _ => Sender::Gateway,
         };
-        let offers = while_leased(self.roster.clone(), by, offers).boxed();
+        let offers = Leased::new(self.roster.clone(), by, offers);
         let mut open = self.open(sender);
         let routed = open.wait_for(|news| news.grant.is_some() || news.relay_to.is_some());
         if let Some(leader) = routed.await?.relay_to {
@@ -76,12 +75,7 @@ impl Offers {
         }
     }
 
-    async fn relay(
-        &self,
-        mut open: Open,
-        leader: u32,
-        offers: Offerings,
-    ) -> Result<Grants, Status> {
+    async fn relay(&self, mut open: Open, leader: u32, offers: Leased) -> Result<Grants, Status> {
         let mut ended = Box::pin(async move {
             let ended = open.wait_for(|_| false).await;
             Status::from(ended.err().unwrap_or_else(stopped))
@@ -146,7 +140,7 @@ impl Open {
     }
 
     /// Takes offers until there is a grant to send.
-    async fn next_grant(&mut self, offers: &mut Option<Offerings>) -> Result<Grant, Refusal> {
+    async fn next_grant(&mut self, offers: &mut Option<Leased>) -> Result<Grant, Refusal> {
         loop {
             let offered = async { Some(offers.as_mut()?.try_next().await) };
             tokio::select! {

@@ -3,7 +3,11 @@
 //! They find each other by the roster, and say there how old their newest block is. Each call renews the
 //! caller's lease. The others promise past one whose lease has lapsed, so its late batches are refused.
 
-use std::sync::Arc;
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
 
 use futures::{Stream, StreamExt};
 use tally_api::{
@@ -11,7 +15,7 @@ use tally_api::{
     pb::{BlockAge, Offered},
 };
 use tally_node::{Peer, Role, roster::Roster};
-use tonic::Status;
+use tonic::{Status, Streaming};
 
 use crate::driver::Driver;
 
@@ -30,18 +34,35 @@ pub fn new(driver: &Arc<Driver>) -> Arc<Roster> {
 
 /// Fails at the first batch that comes after its gateway's lease has lapsed. The gateway then offers
 /// again those that it still stands by. One that never calls the roster has no lease to lose.
-pub fn while_leased(
+pub struct Leased {
+    offers: Streaming<Offered>,
     roster: Arc<Roster>,
-    by: Peer,
-    offers: impl Stream<Item = Result<Offered, Status>>,
-) -> impl Stream<Item = Result<Offered, Status>> {
-    let lapses = move || (by.role == Role::Gateway).then(|| roster.lapses(by.index));
-    let at_first = lapses();
-    offers.map(move |offered| match offered {
-        Ok(it) if !it.entries.is_empty() && lapses() != at_first => {
-            let why = "this gateway was silent for too long, so its batches may be out of date";
-            Err(Refusal::new(Cause::Unavailable, why).into())
+    /// The gateway, and how often its lease had lapsed when the stream was opened.
+    lease: Option<(u32, u64)>,
+}
+
+impl Leased {
+    pub fn new(roster: Arc<Roster>, by: Peer, offers: Streaming<Offered>) -> Self {
+        Self {
+            lease: (by.role == Role::Gateway).then(|| (by.index, roster.lapses(by.index))),
+            offers,
+            roster,
         }
-        other => other,
-    })
+    }
+}
+
+impl Stream for Leased {
+    type Item = Result<Offered, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let next = self.offers.poll_next_unpin(context);
+        if let (Poll::Ready(Some(Ok(offered))), Some((gateway, lapses))) = (&next, self.lease)
+            && !offered.entries.is_empty()
+            && self.roster.lapses(gateway) != lapses
+        {
+            let why = "this gateway was silent for too long, so its batches may be out of date";
+            return Poll::Ready(Some(Err(Refusal::new(Cause::Unavailable, why).into())));
+        }
+        next
+    }
 }

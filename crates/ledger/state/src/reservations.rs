@@ -230,15 +230,22 @@ struct Step<'a> {
 impl Step<'_> {
     /// Has `change` work on what has not expired.
     fn edit(&mut self, account: AccountId, change: impl FnOnce(&mut AccountReservations)) {
-        let (clock, old) = (self.all.clock, self.all.of(&key_of(&account)));
+        let clock = self.all.clock;
+        self.write(account, |held| {
+            let alive = held.chain.iter().take_while(|it| it.until >= clock).count();
+            held.chain.truncate(alive);
+            if held.contested_until < clock {
+                held.contested_until = 0;
+            }
+            change(held);
+        });
+    }
+
+    fn write(&mut self, account: AccountId, change: impl FnOnce(&mut AccountReservations)) {
+        let old = self.all.of(&key_of(&account));
         let mut new = old.map_or_else(|| nothing_of(account), |it| (**it).clone());
         if new.account != account || old.is_none() && self.all.accounts.size() >= MAX_RESERVATIONS {
             return;
-        }
-        let alive = new.chain.iter().take_while(|it| it.until >= clock).count();
-        new.chain.truncate(alive);
-        if new.contested_until < clock {
-            new.contested_until = 0;
         }
         change(&mut new);
         if old.map_or_else(|| first_time(&new).is_some(), |it| **it != new) {
@@ -247,13 +254,13 @@ impl Step<'_> {
         }
     }
 
-    /// `intent` has committed.
+    /// `intent` has committed. If its own time ends in this block, that takes no child along.
     fn pass(&mut self, intent: &Intent) {
         if self.all.of(&key_of(&intent.account())).is_none() {
             return;
         }
         let state = (intent.nonce() + 1, Reserve::half(&intent.new_commitment()));
-        self.edit(intent.account(), |held| {
+        self.write(intent.account(), |held| {
             let next = held.chain.iter().position(|it| (it.nonce, it.old) == state);
             held.chain.drain(..next.unwrap_or(held.chain.len()));
         });

@@ -12,9 +12,12 @@ use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use tally_api::{
     AccountRow, Cause,
-    pb::{Cut, Interest, Opening, Slice},
+    pb::{AccountsLostRace, Cut, Interest, Opening, Slice},
 };
-use tally_protocol::{AccountId, Hash, IntentId, ListTree, PartialTree, Rejection, decode};
+use tally_protocol::{
+    AccountId, AccountReservations, Hash, IntentId, ListTree, PartialTree, Rejection, Reservation,
+    Run, decode,
+};
 use tally_watch::{
     AccountKey, Block, Contents, KEPT_BLOCKS, MAX_NOTES_OF_TAG, MAX_STREAMS, MAX_WATCHES, Output,
     RegisterNews, State, StreamId, Subscriptions,
@@ -27,6 +30,18 @@ const NOTE_BYTES: usize = 120;
 struct Ledger {
     height: u64,
     rows: Arc<BTreeMap<AccountKey, AccountRow>>,
+    reserved: Reserved,
+}
+
+type Reserved = BTreeMap<AccountKey, Arc<AccountReservations>>;
+
+fn unpack_reserved(bytes: &[u8]) -> Reserved {
+    let all: Vec<Arc<AccountReservations>> = match bytes {
+        [] => Vec::new(),
+        _ => decode("reservations", bytes).unwrap(),
+    };
+    let keyed = |it: Arc<AccountReservations>| (*it.account.0.first_chunk().unwrap(), it);
+    all.into_iter().map(keyed).collect()
 }
 
 impl State for Ledger {
@@ -42,19 +57,47 @@ impl State for Ledger {
         }
     }
 
-    fn reservations(
-        &self,
-        _: &[AccountKey],
-    ) -> Vec<std::sync::Arc<tally_protocol::AccountReservations>> {
-        Vec::new()
+    fn reservations(&self, keys: &[AccountKey]) -> Vec<Arc<AccountReservations>> {
+        (keys
+            .iter()
+            .filter_map(|key| self.reserved.get(key))
+            .cloned())
+        .collect()
     }
 
-    fn kept_by(&self, _: tally_protocol::Run) -> Vec<AccountKey> {
-        Vec::new()
+    fn kept_by(&self, run: Run) -> Vec<AccountKey> {
+        let kept = self
+            .reserved
+            .iter()
+            .filter(|it| it.1.chain[0].keeper == run);
+        kept.map(|(key, _)| *key).collect()
     }
 }
 
 impl Ledger {
+    /// Gives the account one reservation, or with keeper 0 none.
+    fn reserve(&mut self, block: &mut Contents, key: AccountKey, keeper: Run) {
+        let one = Reservation {
+            nonce: 1,
+            intent: IntentId([0; 32]),
+            old: [0; 16],
+            new: [0; 16],
+            until: 0,
+            asked_at: 0,
+            granted_at: self.height,
+            keeper,
+        };
+        let held = Arc::new(AccountReservations {
+            account: AccountId([key, [0; 16]].concat().try_into().unwrap()),
+            chain: Vec::from_iter(Some(one).filter(|_| keeper != 0)),
+            contested_until: 0,
+        });
+        self.reserved.insert(key, held.clone());
+        self.reserved.retain(|_, it| !it.chain.is_empty());
+        block.reservations.push(held);
+        block.kept.extend((keeper != 0).then_some((keeper, key)));
+    }
+
     /// Its header is its height.
     fn next_block(
         &mut self,
@@ -123,6 +166,14 @@ struct Gateway {
     /// Each with the serial that asked for it.
     rows_awaited: VecDeque<(u64, AccountKey)>,
     rows: BTreeMap<AccountKey, AccountRow>,
+    /// Only what it says of `rows` counts.
+    reserved: Reserved,
+    /// The accounts that this stream has named to its run.
+    kept: BTreeSet<AccountKey>,
+}
+
+fn run_of(stream: StreamId) -> Run {
+    1 + stream % 3
 }
 
 impl Gateway {
@@ -141,11 +192,13 @@ impl Gateway {
             accounts: self.accounts.keys().map(|key| (*key, 0)).collect(),
             tags: self.tags.keys().map(|key| (*key, 0)).collect(),
             rows: self.rows.clone(),
+            reserved: self.reserved.clone(),
             ..Self::default()
         };
         self.send(Interest {
             opening: Some(Opening {
                 from_height: self.tip.map(|it| it + 1),
+                run: run_of(stream),
                 ..Opening::default()
             }),
             add_accounts: self.accounts.keys().flatten().copied().collect(),
@@ -193,22 +246,34 @@ impl Gateway {
             for row in AccountRow::unpack(&cut.changes).unwrap() {
                 self.rows.entry(row.account).and_modify(|it| *it = *row);
             }
+            self.reserved.extend(unpack_reserved(&cut.reservations));
             (self.tip, self.has_block) = (Some(height), true);
         }
         assert!((self.in_force..=self.serial).contains(&slice.serial));
         assert_eq!(Some(slice.height), self.tip);
         self.in_force = slice.serial;
+        self.kept.extend(slice.kept.as_chunks::<16>().0);
+        let first = unpack_reserved(&slice.first_reservations);
         for row in AccountRow::unpack(&slice.first_rows).unwrap() {
             let (serial, key) = self.rows_awaited.pop_front().unwrap();
             assert!(serial <= slice.serial && key == row.account);
             if self.accounts.get(&key).is_some_and(|it| *it <= serial) {
                 self.rows.insert(key, *row);
+                self.reserved.remove(&key);
+                self.reserved
+                    .extend(first.get(&key).map(|it| (key, it.clone())));
             }
         }
         assert!((self.rows_awaited.front()).is_none_or(|(serial, _)| *serial > slice.serial));
         let state = &chain[self.tip.unwrap() as usize - 1].1;
         for (key, row) in &self.rows {
             assert_eq!(state.rows(&[*key]), [*row]);
+            let known = self.reserved.get(key).filter(|it| !it.chain.is_empty());
+            assert_eq!(state.reserved.get(key), known);
+        }
+        if let Some((_, stream)) = self.open.filter(|_| slice.serial > 0) {
+            let kept = state.kept_by(run_of(stream));
+            assert!(kept.iter().all(|it| self.kept.contains(it)));
         }
     }
 
@@ -270,7 +335,11 @@ impl World {
             tags.extend([self.tags[0]; MAX_NOTES_OF_TAG]);
         }
         let mut ledger = (self.chain.last()).map_or_else(Ledger::default, |it| it.1.clone());
-        let block = ledger.next_block(rng, [&accepted, &rejected], &tags);
+        let mut block = ledger.next_block(rng, [&accepted, &rejected], &tags);
+        let contents = &mut Arc::get_mut(&mut block).unwrap().contents;
+        for key in Vec::from_iter(self.accounts.sample(rng, 4)) {
+            ledger.reserve(contents, *key, rng.random_range(0..4));
+        }
         self.chain.push((block, ledger));
     }
 
@@ -556,5 +625,30 @@ fn the_cost_of_a_block_of_21_000_transactions() {
         println!(
             "{gateways} gateways, {listeners} tags: {bytes} bytes in {median:?} ({longest:?})"
         );
+    }
+}
+
+#[test]
+fn a_lost_race_goes_once_to_those_who_watch_its_account() {
+    let mut replica = Replica::with_blocks(1);
+    for (stream, watched) in [(1, 1), (2, 2)] {
+        replica.machine.handle_interest(stream, &opening(None));
+        (replica.machine).handle_interest(stream, &adding(2, vec![watched; 16]));
+    }
+    while replica.poll().is_some() {}
+    let race = |account: &[u8], bytes: usize| AccountsLostRace {
+        account: account.to_vec().into(),
+        race: vec![7; bytes].into(),
+    };
+    let races = [race(&[1; 16], 40), race(&[2; 15], 40), race(&[2; 16], 4000)];
+    replica.machine.handle_lost_races(races.to_vec());
+    for expected in [&races[..1], &[]] {
+        replica.add_block();
+        for expected in [expected, &[]] {
+            let Some(Output::Slice(_, slice)) = replica.machine.poll_output() else {
+                panic!("each stream gets the block");
+            };
+            assert_eq!(slice.block.unwrap().lost_races, expected);
+        }
     }
 }

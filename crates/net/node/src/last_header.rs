@@ -26,7 +26,10 @@ impl LastHeader {
     /// The header's proof is its checksum. A file that is missing or damaged only witnesses less.
     pub fn of(folder: &NodeFolder) -> Self {
         let bytes = fs::read(folder.path().join(FILE)).unwrap_or_default();
-        Self(Arc::new(check(&bytes, folder.keyring()).into()), Voucher::default())
+        Self(
+            Arc::new(check(&bytes, folder.keyring()).into()),
+            Voucher::default(),
+        )
     }
 
     /// Saves it, and vouches for its age in an outage. It never ends.

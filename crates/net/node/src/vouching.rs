@@ -101,7 +101,8 @@ mod tests {
     /// Its last block reads 9,000, and came at the moment returned.
     fn following() -> (Seen, Instant) {
         let (mut seen, start) = (Seen::default(), Instant::now());
-        (0..=3).for_each(|second| seen.handle_block(start + ms(1000 * second), 6000 + 1000 * second));
+        (0..=3)
+            .for_each(|second| seen.handle_block(start + ms(1000 * second), 6000 + 1000 * second));
         (seen, start + ms(3000))
     }
 
@@ -133,6 +134,9 @@ mod tests {
         started.handle_block(last, 1000);
         assert_eq!(started.to_say(last), Some(Vouched { block: None }));
         started.handle_block(last + ms(5), 9000);
-        assert_eq!(started.to_say(last + ms(9000)), Some(Vouched { block: None }));
+        assert_eq!(
+            started.to_say(last + ms(9000)),
+            Some(Vouched { block: None })
+        );
     }
 }

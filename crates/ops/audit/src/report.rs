@@ -91,8 +91,15 @@ impl fmt::Display for Report {
         let (good, bad) = (self.transactions, self.rejected);
         writeln!(f, "transactions  {good} committed, {bad} rejected")?;
         if self.held_back.rejections > 0 {
-            let HeldBack { rejections, lost_to_a_rival: lost, committed_later: later } = self.held_back;
-            writeln!(f, "held back     {rejections} of those by reservations: {lost} lost to a rival, {later} committed later")?;
+            let HeldBack {
+                rejections,
+                lost_to_a_rival: lost,
+                committed_later: later,
+            } = self.held_back;
+            writeln!(
+                f,
+                "held back     {rejections} of those by reservations: {lost} lost to a rival, {later} committed later"
+            )?;
         }
         writeln!(f, "accounts      {}", self.accounts)?;
         let (made, spent) = (self.notes_made, self.notes_spent);

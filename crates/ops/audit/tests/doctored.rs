@@ -1,15 +1,15 @@
 //! The audit passes an honest chain, and flags each kind of doctored one even when a majority of
 //! replicas has signed it.
 
-use tally_audit::{Auditor, Report, Violations};
-use tally_ledger::{Ledger, Verdict};
+use tally_audit::{Auditor, HeldBack, Report, Violations};
+use tally_ledger::{Ledger, Source, Verdict};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::testing::{
     TestNetwork, key, opening_fields, transaction, version_1_transaction,
 };
 use tally_protocol::{
-    AccountId, Block, Close, Control, Directive, Entry, FundedAccount, Grant, Hash, IntentFields,
-    JudgedEntry, Keyring, Nullifier, Supply, Transaction,
+    AccountId, Amendment, Block, Close, Control, Directive, Entry, FundedAccount, Grant, Hash,
+    IntentFields, JudgedEntry, Keyring, Nullifier, Supply, Transaction,
 };
 
 const PROVER: u8 = 20;
@@ -70,11 +70,15 @@ impl Chain {
     }
 
     fn close(&mut self, entries: Vec<Entry>) -> &mut Block {
+        self.close_from(&Source::Log { orders: Vec::new() }, entries)
+    }
+
+    fn close_from(&mut self, source: &Source, entries: Vec<Entry>) -> &mut Block {
         let close = Close {
             time_ms: 0,
             pace: None,
         };
-        let applied = self.ledger.apply(&entries, &close).unwrap();
+        let applied = self.ledger.apply_from(source, &entries, &close).unwrap();
         let judged = |(entry, verdicts): (_, Vec<_>)| {
             JudgedEntry::new(entry, verdicts.iter().map(Verdict::is_ok))
         };
@@ -150,6 +154,35 @@ fn an_honest_chain_is_clean_and_its_supply_adds_up() {
         (report.minted, report.redeemed, report.supply),
         (70, 20, 50)
     );
+}
+
+#[test]
+fn rejections_for_reservations_are_counted_with_what_became_of_their_nonces() {
+    let mut chain = Chain::new();
+    chain.close(vec![
+        chain.directive(Directive::Amend(Amendment::opening(Vec::new()).into())),
+    ]);
+    let holding_back = Source::Block { rejected: vec![0] };
+    for account in 1..=3 {
+        chain.close_from(&holding_back, vec![chain.batch(&chain.opening(account))]);
+    }
+    chain.commit(&chain.opening(1));
+    chain.commit(&IntentFields {
+        nullifiers: vec![NOTE],
+        ..chain.opening(2)
+    });
+    // This one breaks another rule.
+    chain.commit(&chain.opening(2));
+    let (report, expected) = (
+        chain.audit(),
+        HeldBack {
+            rejections: 3,
+            lost_to_a_rival: 1,
+            committed_later: 1,
+        },
+    );
+    assert!(report.is_clean());
+    assert_eq!((report.rejected, report.held_back), (4, expected));
 }
 
 #[test]

@@ -194,7 +194,11 @@ impl Replica {
         };
         (health.clocks).handle_reading(now, peer, asked_at, reading);
         if now < asked_at + READING_LIFE {
-            let calls = [&answer.gateway_calls, &answer.dispatcher_calls, &answer.mirror_calls];
+            let calls = [
+                &answer.gateway_calls,
+                &answer.dispatcher_calls,
+                &answer.mirror_calls,
+            ];
             for (role, calls) in Callers::ROLES.into_iter().zip(calls) {
                 health.callers.handle_peers(now, peer, role, calls);
             }

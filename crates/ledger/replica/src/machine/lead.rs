@@ -4,9 +4,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use tally_api::{Refusal, pb::BlockAge};
-use tally_node::Peer;
 use tally_consensus::Position;
 use tally_ledger::View;
+use tally_node::Peer;
 use tally_protocol::{Change, Directive, Entry, Header, LIFETIME_BLOCKS};
 use tally_timing::RESTART;
 

@@ -177,7 +177,7 @@ impl Replica {
 
     fn follow_register(&mut self, view: &View) {
         self.may_leap |= view.register().rulebook().is_some();
-        self.health.callers.expected = view.register().gateways();
+        self.health.callers.expect(view.register());
     }
 
     /// `date_ms` is this machine's date, in ms since 1970.

@@ -40,9 +40,13 @@ impl Callers {
 
     /// In release 0.6.0 only gateways call.
     pub fn expect(&mut self, register: &Register) {
-        let others = register.nodes().keys().filter(|it| !register.is_dismissed(it));
+        let others = register
+            .nodes()
+            .keys()
+            .filter(|it| !register.is_dismissed(it));
         let others = others.filter_map(|name| name.parse::<Peer>().ok());
-        let calls = |it: &Peer| Self::ROLES[1..].contains(&it.role) && register.allows_reservations();
+        let calls =
+            |it: &Peer| Self::ROLES[1..].contains(&it.role) && register.allows_reservations();
         let gateways = register.gateways().into_iter().map(Peer::gateway);
         self.expected = gateways.chain(others.filter(calls)).collect();
     }

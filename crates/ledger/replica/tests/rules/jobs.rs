@@ -26,7 +26,9 @@ impl Chain {
     pub fn new() -> Self {
         let network = TestNetwork::default();
         let mut ledger = Ledger::from_genesis(network.genesis.clone(), Vec::new()).unwrap();
-        ledger.apply(&[opening(&network)], &close_after(125)).unwrap();
+        ledger
+            .apply(&[opening(&network)], &close_after(125))
+            .unwrap();
         Self { network, ledger }
     }
 
@@ -47,7 +49,10 @@ impl Chain {
 
     fn close(&mut self, elapsed_ms: u64, orders: &[Order]) {
         let orders = vec![signed(&self.network, 1, orders)];
-        (self.ledger.apply_from(&Source::Log { orders }, &[], &close_after(elapsed_ms))).unwrap();
+        (self
+            .ledger
+            .apply_from(&Source::Log { orders }, &[], &close_after(elapsed_ms)))
+        .unwrap();
     }
 }
 
@@ -58,7 +63,13 @@ pub fn opening(network: &TestNetwork) -> Entry {
 
 pub fn signed(network: &TestNetwork, run: u64, orders: &[Order]) -> Orders {
     let (key, id) = (key(20), network.genesis.network());
-    Orders::sign(&id, (&key, network.certify(Grant::Gateway, &key)), run, orders).unwrap()
+    Orders::sign(
+        &id,
+        (&key, network.certify(Grant::Gateway, &key)),
+        run,
+        orders,
+    )
+    .unwrap()
 }
 
 pub fn reserve(intent: &Intent, order_by: u64, until: u64) -> Order {
@@ -122,7 +133,10 @@ fn files(dir: &Path) -> Vec<std::path::PathBuf> {
 #[test]
 fn a_job_stays_while_it_is_reserved_or_could_be_and_then_leaves_the_disk() {
     for seed in 0..12 {
-        let (mut rng, dir) = (ChaCha8Rng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+        let (mut rng, dir) = (
+            ChaCha8Rng::seed_from_u64(seed),
+            tempfile::tempdir().unwrap(),
+        );
         let (mut chain, mut store) = (Chain::new(), open(dir.path(), u64::MAX));
         let (mut views, mut tip) = (vec![chain.view().clone()], 0);
         let (mut put, mut reserved) = (BTreeMap::<u32, u64>::new(), 0);
@@ -147,7 +161,8 @@ fn a_job_stays_while_it_is_reserved_or_could_be_and_then_leaves_the_disk() {
             store.sweep(&views[tip]).unwrap();
             for (number, order_by) in &put {
                 let intent = chain.intent(*number);
-                let is_reserved = (chain.view().reservations()).names(&intent.account(), 1, &intent.id());
+                let is_reserved =
+                    (chain.view().reservations()).names(&intent.account(), 1, &intent.id());
                 assert!(!is_reserved && *order_by < chain.clock() || has(&mut store, &intent));
                 reserved += usize::from(is_reserved);
             }
@@ -162,23 +177,45 @@ fn a_job_stays_while_it_is_reserved_or_could_be_and_then_leaves_the_disk() {
 #[test]
 fn one_long_reservation_does_not_keep_its_neighbours_witnesses() {
     let (mut chain, dir) = (Chain::new(), tempfile::tempdir().unwrap());
-    let (mut store, intents) = (open(dir.path(), u64::MAX), [0, 1, 2, 3].map(|it| chain.intent(it)));
-    assert_eq!(store.put(chain.view(), &[bundle(&intents, 30_000)]), [Ok(())]);
+    let (mut store, intents) = (
+        open(dir.path(), u64::MAX),
+        [0, 1, 2, 3].map(|it| chain.intent(it)),
+    );
+    assert_eq!(
+        store.put(chain.view(), &[bundle(&intents, 30_000)]),
+        [Ok(())]
+    );
     chain.close(125, &[reserve(&intents[3], 30_000, 3_000_000)]);
     chain.close(100_000, &[]);
     store.sweep(chain.view()).unwrap();
-    let bytes = Vec::from_iter(files(dir.path()).iter().flat_map(|it| fs::read(it).unwrap()));
+    let bytes = Vec::from_iter(
+        files(dir.path())
+            .iter()
+            .flat_map(|it| fs::read(it).unwrap()),
+    );
     let is_on_disk = |it: &Intent| bytes.windows(32).any(|part| part == it.id().0);
-    assert_eq!(intents.each_ref().map(is_on_disk), [false, false, false, true]);
+    assert_eq!(
+        intents.each_ref().map(is_on_disk),
+        [false, false, false, true]
+    );
     assert!(has(&mut open(dir.path(), u64::MAX), &intents[3]));
 }
 
 #[test]
 fn what_is_torn_damaged_or_missed_is_fetched_again() {
     let (mut chain, dir) = (Chain::new(), tempfile::tempdir().unwrap());
-    let (mut store, intents) = (open(dir.path(), u64::MAX), [0, 1, 2, 3].map(|it| chain.intent(it)));
-    assert_eq!(store.put(chain.view(), &[bundle(&intents[..3], 30_000)]), [Ok(())]);
-    chain.close(125, &intents.each_ref().map(|it| reserve(it, 30_000, 900_000)));
+    let (mut store, intents) = (
+        open(dir.path(), u64::MAX),
+        [0, 1, 2, 3].map(|it| chain.intent(it)),
+    );
+    assert_eq!(
+        store.put(chain.view(), &[bundle(&intents[..3], 30_000)]),
+        [Ok(())]
+    );
+    chain.close(
+        125,
+        &intents.each_ref().map(|it| reserve(it, 30_000, 900_000)),
+    );
     let (early, path) = (chain.view().clone(), files(dir.path()).remove(0));
     let mut bytes = fs::read(&path).unwrap();
     bytes.pop();
@@ -186,14 +223,19 @@ fn what_is_torn_damaged_or_missed_is_fetched_again() {
     let mut store = open(dir.path(), u64::MAX);
     bytes[200] ^= 1;
     fs::write(&path, &bytes).unwrap();
-    assert_eq!(intents.each_ref().map(|it| has(&mut store, it)), [false, true, false, false]);
+    assert_eq!(
+        intents.each_ref().map(|it| has(&mut store, it)),
+        [false, true, false, false]
+    );
 
     chain.close(60_000, &[]);
     assert_eq!(store.lacking(chain.view()), []);
     let lost = [0, 2, 3].map(|it| intents[it].clone());
     let lacking: Vec<IntentId> = store.lacking(chain.view());
     assert_eq!(lacking, lost.each_ref().map(Intent::id));
-    store.refill(chain.view(), lost.iter().map(job).collect()).unwrap();
+    store
+        .refill(chain.view(), lost.iter().map(job).collect())
+        .unwrap();
     assert_eq!(store.lacking(chain.view()), []);
     for view in [&early, chain.view()] {
         store.sweep(view).unwrap();
@@ -204,7 +246,10 @@ fn what_is_torn_damaged_or_missed_is_fetched_again() {
 #[test]
 fn a_bundle_that_is_too_large_too_lasting_or_malformed_is_refused_whole() {
     let (chain, dir) = (Chain::new(), tempfile::tempdir().unwrap());
-    let (mut store, intents) = (open(dir.path(), 4000), [0, 1, 2, 3].map(|it| chain.intent(it)));
+    let (mut store, intents) = (
+        open(dir.path(), 4000),
+        [0, 1, 2, 3].map(|it| chain.intent(it)),
+    );
     let mut malformed = bundle(&intents[..2], 30_000);
     malformed.jobs[1].intent.truncate(20);
     let bundles = [
@@ -217,5 +262,8 @@ fn a_bundle_that_is_too_large_too_lasting_or_malformed_is_refused_whole() {
     let causes = Vec::from_iter(verdicts.map(|it| it.err().map(|it| it.cause())));
     let [full, late, bad] = [Cause::Overloaded, Cause::Behind, Cause::Malformed].map(Some);
     assert_eq!(causes, [full, late, bad, None]);
-    assert_eq!(intents.each_ref().map(|it| has(&mut store, it)), [false, false, false, true]);
+    assert_eq!(
+        intents.each_ref().map(|it| has(&mut store, it)),
+        [false, false, false, true]
+    );
 }

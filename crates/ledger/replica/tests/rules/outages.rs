@@ -130,9 +130,15 @@ fn a_gateway_that_reaches_only_a_follower_counts_and_so_does_its_word_before_a_r
     let (last, mut follower, mut leader) = (last_block(), expecting(1), expecting(1));
     follower.handle_call(SECOND, Peer::gateway(0), aged(30_000));
     follower.handle_call(2 * SECOND, Peer::gateway(0), None);
-    leader.handle_peers(7 * SECOND, 1, Role::Gateway, &follower.own(3 * SECOND, Role::Gateway));
+    leader.handle_peers(
+        7 * SECOND,
+        1,
+        Role::Gateway,
+        &follower.own(3 * SECOND, Role::Gateway),
+    );
     assert!(
-        !leader.are_awaited(7 * SECOND, &Clocks::default(), true) && leader.own(7 * SECOND, Role::Gateway).is_empty()
+        !leader.are_awaited(7 * SECOND, &Clocks::default(), true)
+            && leader.own(7 * SECOND, Role::Gateway).is_empty()
     );
     let outage = leader.outage(8 * SECOND, last.time_ms + 33_000, &last, &Clocks::default());
     assert_eq!(outage, Outage::Measured(33 * SECOND));
@@ -212,18 +218,32 @@ fn two_roles_measure_an_outage_without_the_dates_and_one_role_never_does() {
         assert_eq!(outage(&[(role, 30_000)], 30_500), measured);
         assert_eq!(outage(&[(role, DAY_MS); 9], 30_500), Outage::Unmeasured);
     }
-    for [one, other] in [[gateway, dispatcher], [gateway, mirror], [dispatcher, mirror]] {
+    for [one, other] in [
+        [gateway, dispatcher],
+        [gateway, mirror],
+        [dispatcher, mirror],
+    ] {
         assert_eq!(outage(&[(one, 30_000), (other, 29_000)], 4000), measured);
-        assert_eq!(outage(&[(one, 30_000), (other, 20_000)], 4000), Outage::Unmeasured);
+        assert_eq!(
+            outage(&[(one, 30_000), (other, 20_000)], 4000),
+            Outage::Unmeasured
+        );
     }
-    let with_a_thief = [(gateway, DAY_MS), (gateway, DAY_MS), (mirror, 30_000), (dispatcher, 30_000)];
+    let with_a_thief = [
+        (gateway, DAY_MS),
+        (gateway, DAY_MS),
+        (mirror, 30_000),
+        (dispatcher, 30_000),
+    ];
     assert_eq!(outage(&with_a_thief, 4000), measured);
 }
 
 #[test]
 fn a_node_that_stays_away_is_awaited_for_long_only_while_there_are_promises() {
     let (mut callers, clocks) = (expecting(1), Clocks::default());
-    callers.expected.extend([Peer::dispatcher(0), Peer::mirror(0)]);
+    callers
+        .expected
+        .extend([Peer::dispatcher(0), Peer::mirror(0)]);
     // No payment can come through a dispatcher, so its call starts no wait.
     callers.handle_call(SECOND, Peer::dispatcher(0), None);
     assert!(callers.are_awaited(60 * SECOND, &clocks, false));

@@ -5,9 +5,7 @@ use std::time::Duration;
 use tally_api::pb::{Grant, Offered};
 use tally_ledger::MAX_RESERVATIONS;
 use tally_protocol::{MAX_ORDERS, Order, Orders};
-use tally_replica::rules::{
-    ORPHANED_AFTER, PAUSE_LASTS, PROMISES_PER_SECOND, Promising, Standing,
-};
+use tally_replica::rules::{ORPHANED_AFTER, PAUSE_LASTS, PROMISES_PER_SECOND, Promising, Standing};
 
 use crate::{
     jobs::{Chain, reserve, signed},

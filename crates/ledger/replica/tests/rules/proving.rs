@@ -13,7 +13,7 @@ use tally_replica::{
     summarize,
 };
 
-use crate::ms;
+use crate::{jobs, ms};
 
 struct Node {
     machine: Replica,
@@ -298,4 +298,26 @@ fn a_held_replica_asks_the_resumes_voters_for_their_clocks_and_not_its_old_ledge
         _ => None,
     });
     assert_eq!(probed.collect::<ReplicaSet>(), set("34"));
+}
+
+#[test]
+fn a_replica_whose_reservations_differ_shows_no_block_and_stops() {
+    let mut cluster = Cluster::new(5);
+    cluster.commit("01234", &jobs::opening(&cluster.network));
+    cluster.close("01234", 2);
+    let order = jobs::reserve(&jobs::Chain::new().intent(0), u64::MAX, u64::MAX);
+    let orders = Entry::Orders(jobs::signed(&cluster.network, 1, &[order]));
+    cluster.commit("0123", &orders);
+    cluster.close("01234", 4);
+    assert_eq!(cluster.heights("01234"), [6, 6, 6, 6, 2]);
+    let headers = Vec::from_iter(
+        cluster
+            .nodes
+            .iter()
+            .map(|it| it.ledger.view().header_hash()),
+    );
+    assert_eq!(headers, [headers[0]; 5]);
+    let status = cluster.nodes[4].machine.status(cluster.now, 0, Vec::new());
+    assert_eq!(status.state, "diverged");
+    assert!(status.alarm.unwrap().contains("other reservations"));
 }

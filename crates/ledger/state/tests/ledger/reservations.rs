@@ -49,7 +49,10 @@ impl Chain {
 
     fn block(&mut self, elapsed_ms: u64, entries: &[Entry], orders: Vec<Orders>) -> Applied {
         let close = close_after(elapsed_ms);
-        (self.ledger.apply_from(&Source::Log { orders }, entries, &close)).unwrap()
+        (self
+            .ledger
+            .apply_from(&Source::Log { orders }, entries, &close))
+        .unwrap()
     }
 
     fn obey(&mut self, run: Run, orders: &[Order]) -> Applied {
@@ -68,7 +71,8 @@ impl Chain {
 
     fn standing(&self) -> BTreeMap<(AccountId, u64), Reservation> {
         let all = self.view().reservations().accounts();
-        let each = all.flat_map(|held| (held.chain.iter()).map(|it| ((held.account, it.nonce), *it)));
+        let each =
+            all.flat_map(|held| (held.chain.iter()).map(|it| ((held.account, it.nonce), *it)));
         each.collect()
     }
 
@@ -134,7 +138,9 @@ impl World {
 
     fn sign_one(&mut self) {
         let (rng, salt) = (&mut self.rng, self.signed.len() as u64);
-        let next = self.chain.next(account(rng.random_range(0..Self::ACCOUNTS)));
+        let next = self
+            .chain
+            .next(account(rng.random_range(0..Self::ACCOUNTS)));
         let fields = match self.signed.iter().rev().take(6).choose(rng) {
             Some(parent) if rng.random() => child_of(parent, salt),
             _ => paying(next, salt),
@@ -174,7 +180,10 @@ impl World {
             (15, _) if rng.random_bool(0.05) => Order::Contest {
                 account: fields.account,
             },
-            _ => Order::Reserve(self.chain.wanting(&fields, rng.random_range(0..12) * BLOCK_MS)),
+            _ => Order::Reserve(
+                self.chain
+                    .wanting(&fields, rng.random_range(0..12) * BLOCK_MS),
+            ),
         };
         self.sent.push(self.chain.orders(run, &[order]));
         self.sent.last().unwrap().clone()
@@ -202,12 +211,14 @@ impl World {
             let place = (intent.account(), intent.nonce());
             let held = before.get(&place).filter(|it| it.intent != intent.id());
             let rival_of = held.filter(|it| it.old == Reserve::half(&intent.old_commitment()));
-            let may_pass = |it: &Reservation| {
-                intent.outputs().len() == 0 && reference >= it.granted_at
-            };
+            let may_pass =
+                |it: &Reservation| intent.outputs().len() == 0 && reference >= it.granted_at;
             match verdict {
                 Ok(()) => {
-                    assert!(rival_of.is_none_or(may_pass), "a rival took a reserved nonce");
+                    assert!(
+                        rival_of.is_none_or(may_pass),
+                        "a rival took a reserved nonce"
+                    );
                     self.count(rival_of.map_or("commits", |_| "passes"));
                     taken.insert(place, intent.id());
                 }
@@ -241,7 +252,10 @@ impl World {
         }
         let all = view.reservations();
         let kept = all.keepers().map(|run| all.kept_by(run).count());
-        assert_eq!([all.len(), kept.sum(), all.granted_after(0).count()], [standing.len(); 3]);
+        assert_eq!(
+            [all.len(), kept.sum(), all.granted_after(0).count()],
+            [standing.len(); 3]
+        );
     }
 
     /// Each that has ended had a reason to, and each that is new was asked for in time.
@@ -254,9 +268,8 @@ impl World {
     ) {
         let (after, clock) = (self.chain.standing(), self.chain.clock());
         let orders = || orders.iter().map(|it| (it.run, it.orders[0]));
-        let has_adopted = |run| {
-            orders().any(|(by, it)| by == run && matches!(it, Order::Adopt { .. }))
-        };
+        let has_adopted =
+            |run| orders().any(|(by, it)| by == run && matches!(it, Order::Adopt { .. }));
         let mut fallen = None;
         for (&(account, nonce), old) in before {
             let release = Order::Release {
@@ -264,13 +277,17 @@ impl World {
                 nonce,
                 granted_at: old.granted_at,
             };
-            let is_released = orders()
-                .any(|(by, it)| it == release && (by == old.keeper || has_adopted(by)));
+            let is_released =
+                orders().any(|(by, it)| it == release && (by == old.keeper || has_adopted(by)));
             let reason = match (after.get(&(account, nonce)), taken.get(&(account, nonce))) {
                 (Some(new), _) if new.granted_at == old.granted_at => {
                     assert!(new.intent == old.intent && new.until >= old.until);
                     assert!(new.keeper == old.keeper || has_adopted(new.keeper));
-                    self.count(if new.keeper == old.keeper { "stays" } else { "adoptions" });
+                    self.count(if new.keeper == old.keeper {
+                        "stays"
+                    } else {
+                        "adoptions"
+                    });
                     continue;
                 }
                 (_, Some(id)) if *id == old.intent => {
@@ -288,10 +305,10 @@ impl World {
         }
         for (&(account, _), new) in &after {
             let old = before.get(&(account, new.nonce));
-            let is_asked = |(_, it)| {
-                matches!(it, Order::Reserve(it) if it.intent == new.intent && clock <= it.order_by)
-            };
-            assert!(old.is_some_and(|it| it.granted_at == new.granted_at) || orders().any(is_asked));
+            let is_asked = |(_, it)| matches!(it, Order::Reserve(it) if it.intent == new.intent && clock <= it.order_by);
+            assert!(
+                old.is_some_and(|it| it.granted_at == new.granted_at) || orders().any(is_asked)
+            );
             let is_told = (applied.reservations.kept.iter())
                 .any(|(run, key)| *run == new.keeper && account.0.starts_with(key));
             assert!(old.is_some_and(|it| it.keeper == new.keeper) || is_told);
@@ -305,20 +322,31 @@ impl World {
     }
 
     fn replay(&mut self, entry: &Entry, verdicts: &[Verdict], elapsed_ms: u64) {
-        let judged = [JudgedEntry::new(entry.clone(), verdicts.iter().map(Result::is_ok))];
+        let judged = [JudgedEntry::new(
+            entry.clone(),
+            verdicts.iter().map(Result::is_ok),
+        )];
         let (source, entries) = (Source::of_block(&judged), [entry.clone()]);
-        let replayed = (self.mirror.apply_from(&source, &entries, &close_after(elapsed_ms))).unwrap();
+        let replayed = (self
+            .mirror
+            .apply_from(&source, &entries, &close_after(elapsed_ms)))
+        .unwrap();
         assert_eq!(&replayed.header, self.chain.view().header());
         assert_eq!(replayed.verdicts.concat(), verdicts);
     }
 
     fn restart(&mut self, checkpoints: &mut Checkpoints) {
-        let (before, digest) = (self.chain.standing(), self.chain.view().reservations().digest());
+        let (before, digest) = (
+            self.chain.standing(),
+            self.chain.view().reservations().digest(),
+        );
         let written = checkpoints.write(self.chain.view(), Vec::new()).unwrap();
         checkpoints.prune().unwrap();
         let folder = written.files()[0].parent().unwrap().to_owned();
         let is_reserved = |it: &std::path::PathBuf| it.extension().unwrap() == "reserved";
-        let files = std::fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+        let files = std::fs::read_dir(&folder)
+            .unwrap()
+            .map(|it| it.unwrap().path());
         let has_any = self.chain.view().reservations().accounts().next().is_some();
         assert_eq!(files.filter(is_reserved).count(), usize::from(has_any));
         let found = Checkpoints::open(folder).unwrap();
@@ -356,7 +384,10 @@ fn a_reservation_holds_its_nonce_until_something_that_may_end_it_does() {
         world.restart(&mut checkpoints);
         seen = world.seen;
     }
-    assert!(seen.len() == 10 && seen.values().all(|it| *it >= 30), "{seen:?}");
+    assert!(
+        seen.len() == 10 && seen.values().all(|it| *it >= 30),
+        "{seen:?}"
+    );
 }
 
 #[test]
@@ -415,7 +446,8 @@ fn a_stolen_key_cannot_keep_the_owner_out_with_an_endless_chain() {
 #[test]
 fn nothing_is_granted_before_the_upgrade_or_against_an_order_of_the_operators() {
     let mut chain = Chain::new(4, 100);
-    let asks = |chain: &mut Chain, payer| chain.reserve(chain.wanting(&chain.payment(payer), 60_000));
+    let asks =
+        |chain: &mut Chain, payer| chain.reserve(chain.wanting(&chain.payment(payer), 60_000));
     assert!(!asks(&mut chain, 0));
     // Nor is a block believed there that rejects a sound transaction.
     let batch = chain.batch(&[&chain.payment(0)]);
@@ -447,7 +479,10 @@ fn a_rejected_opening_keeps_its_permit() {
     chain.close(&[chain.directive(Directive::Permit(vec![account(0)]))]);
     let (reserved, rival) = (chain.payment(0), paying(chain.next(account(0)), 1));
     assert!(chain.reserve(chain.wanting(&reserved, 60_000)));
-    assert_eq!(chain.commit(&[&rival, &reserved]), [Err(Rejection::Reserved), Ok(())]);
+    assert_eq!(
+        chain.commit(&[&rival, &reserved]),
+        [Err(Rejection::Reserved), Ok(())]
+    );
 }
 
 #[test]
@@ -496,7 +531,9 @@ fn what_a_promise_costs_the_ledger() {
         let payments = Vec::from_iter(payments);
         let (blocks, mut took) = (Vec::from_iter(payments.chunks(PER_BLOCK)), Vec::new());
         for (at, new) in blocks.iter().enumerate() {
-            let due = at.checked_sub(STANDING_BLOCKS).map_or(&[][..], |it| blocks[it]);
+            let due = at
+                .checked_sub(STANDING_BLOCKS)
+                .map_or(&[][..], |it| blocks[it]);
             let entries = [chain.batch(&Vec::from_iter(due))];
             let orders = reserving(&chain, if reserves { new } else { &[] });
             let began = Instant::now();
@@ -506,6 +543,9 @@ fn what_a_promise_costs_the_ledger() {
         }
         took.sort();
         let (standing, longest) = (chain.view().reservations().len(), took.last().unwrap());
-        println!("{standing} standing: a block takes {:?}, and at most {longest:?}", took[32]);
+        println!(
+            "{standing} standing: a block takes {:?}, and at most {longest:?}",
+            took[32]
+        );
     }
 }
