@@ -1,14 +1,14 @@
 //! The gateway's rules, in virtual time, against a small model of the ledger and the pool.
 
-mod absences;
 mod bounds;
 mod chains;
 mod chaos;
 mod crowding;
 mod disks;
-mod evidence;
 mod expiries;
 mod health;
+mod inherited;
+mod keeping;
 mod lanes;
 mod links;
 mod listening;
@@ -22,11 +22,9 @@ mod payrolls;
 mod quotes;
 mod reads;
 mod regions;
+mod reserving;
 mod rivals;
-mod sent_chains;
 mod setbacks;
-mod standby;
-mod stops;
 mod strangers;
 mod watches;
 mod world;
