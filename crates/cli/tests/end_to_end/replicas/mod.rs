@@ -12,6 +12,7 @@ mod offers;
 mod probes;
 mod promises;
 mod reads;
+mod reservations;
 mod restores;
 pub mod rollbacks;
 mod store;

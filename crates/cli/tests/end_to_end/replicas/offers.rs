@@ -24,7 +24,7 @@ impl Offer {
         Self::open_with(replicas.service(through)).await
     }
 
-    async fn open_with(replica: ReplicaClient<Channel>) -> Self {
+    pub async fn open_with(replica: ReplicaClient<Channel>) -> Self {
         let open = async || {
             let (offers, offered) = mpsc::unbounded();
             let grants = replica.clone().offer(offered).await.ok()?;

@@ -59,6 +59,15 @@ impl Watch {
             from_height,
             ..Opening::default()
         };
+        Self::open_as(replicas, replica, opening, accounts).await
+    }
+
+    pub async fn open_as(
+        replicas: &Replicas,
+        replica: Peer,
+        opening: Opening,
+        accounts: &[AccountId],
+    ) -> Self {
         let channel = replicas.channels[replica.index as usize].clone();
         let first = first_interest(opening, accounts);
         Self::call(channel, first).await.unwrap()
@@ -74,7 +83,7 @@ impl Watch {
         Ok(Self { interests, slices })
     }
 
-    async fn until(&mut self, mut holds: impl FnMut(&Slice) -> bool) -> Slice {
+    pub async fn until(&mut self, mut holds: impl FnMut(&Slice) -> bool) -> Slice {
         let search = async {
             loop {
                 let slice = self.slices.message().await.unwrap().unwrap();
