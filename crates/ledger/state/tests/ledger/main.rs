@@ -3,5 +3,7 @@ mod controls;
 mod model;
 mod properties;
 mod register;
+mod reservations;
 mod rules;
+mod steps;
 mod support;
