@@ -164,7 +164,6 @@ async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gatew
     }
     network.start_all().await.unwrap();
     let payments = chain(&network, &mut network.account(), 3).await;
-    detail_becomes(&network, "peers", |it| it == 1).await;
     network
         .commit(&chain(&network, &mut network.account(), 1).await[0])
         .await;
@@ -176,17 +175,20 @@ async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gatew
 }
 
 #[tokio::test]
-async fn accepted_payments_outlive_a_kill_of_every_gateway() {
+async fn accepted_payments_outlive_the_loss_of_every_gateway_and_its_disk() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
-    detail_becomes(&network, "lacks_standby", |it| it == false).await;
     network
         .commit(&chain(&network, &mut network.account(), 1).await[0])
         .await;
     accept_before_an_outage(&network, &payments).await;
     let gateways = network.nodes_of(Role::Gateway);
     gateways.iter().for_each(|it| network.kill(*it));
-    gateways.iter().for_each(|it| network.start(*it).unwrap());
+    for gateway in gateways {
+        _ = std::fs::remove_dir_all(network.folder_path(gateway).join("data"));
+        std::fs::remove_file(network.folder_path(gateway).join("last-header")).unwrap();
+        network.start(gateway).unwrap();
+    }
     commits_after_the_outage(&network, 1, &payments[2]).await;
     network.finish().await;
 }
@@ -273,64 +275,60 @@ async fn ends_certificates_between_promises(command: &[&str], is_revoked: bool) 
 }
 
 #[tokio::test]
-async fn a_restarted_standby_knows_of_an_unlisted_gateway_that_stays_away_and_commits_its_payments()
-{
+async fn accepted_payments_outlive_a_zone_that_stays_away_and_a_restart_of_all_the_rest() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
     accept_before_an_outage(&network, &payments).await;
-    let [away, standby] = [0, 1].map(Peer::gateway);
-    [standby, away].into_iter().for_each(|it| network.kill(it));
-    // As if the other had been added after this folder was written.
-    let mut folder = network.folder(standby).unwrap();
-    folder.config.gateways[0].clear();
-    folder.save_config().unwrap();
-    network.start(standby).unwrap();
-    commits_after_the_outage(&network, 1, &payments[2]).await;
-    assert_eq!(network.status(standby).await.unwrap().details["peers"], 1);
+    let [away, other] = [0, 1].map(Peer::gateway);
+    [other, away].into_iter().for_each(|it| network.kill(it));
+    for node in [other, Peer::replica(1), Peer::replica(2)] {
+        network.start(node).unwrap();
+    }
+    commits(&network, 1, &payments[2]).await;
 }
 
 #[tokio::test]
-async fn a_stopping_gateway_stays_until_another_has_its_accepted_payments() {
+async fn a_stopping_gateway_leaves_its_accepted_payments_to_the_ledger() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
-    detail_becomes(&network, "lacks_standby", |it| it == false).await;
-    network
-        .commit(&chain(&network, &mut network.account(), 1).await[0])
-        .await;
     accept_before_an_outage(&network, &payments).await;
-    let [first, standby] = [0, 1].map(Peer::gateway);
-    network.kill(first);
-    let relieve = async {
-        // Longer than it drains for other jobs.
-        tokio::time::sleep(Duration::from_secs(12)).await;
-        let status = network.status(standby).await.unwrap();
-        assert_eq!(status.details["holds_last_copies"], true);
-        network.start(first).unwrap();
-    };
-    tokio::join!(network.stop(standby), relieve).0.unwrap();
-    commits_after_the_outage(&network, 0, &payments[2]).await;
-    network.start(standby).unwrap();
+    let [keeper, other] = [0, 1].map(Peer::gateway);
+    network.kill(other);
+    network.stop(keeper).await.unwrap();
+    network.start(other).unwrap();
+    commits_after_the_outage(&network, 1, &payments[2]).await;
+    network.start(keeper).unwrap();
     network.finish().await;
 }
 
 #[tokio::test]
-async fn a_revoked_gateway_does_not_stay_for_payments_that_nobody_will_take_from_it() {
+async fn a_revoked_gateways_accepted_payments_commit_through_another() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
-    detail_becomes(&network, "lacks_standby", |it| it == false).await;
-    network
-        .commit(&chain(&network, &mut network.account(), 1).await[0])
-        .await;
-    accept_before_an_outage(&network, &payments).await;
-    let [revoked, standby] = [0, 1].map(Peer::gateway);
-    network.kill(standby);
-    detail_becomes(&network, "holds_last_copies", |it| it == true).await;
+    accept(&network, &payments).await;
+    let revoked = Peer::gateway(0);
     network.pause(revoked).unwrap();
-    let replicas = network.nodes_of(Role::Replica);
-    replicas.iter().for_each(|it| network.start(*it).unwrap());
     let revoke = ["credential", "revoke", "gateway-0"];
     network.tally(&revoke).await.success();
     network.stop(revoked).await.unwrap();
+    commits(&network, 1, &payments[2]).await;
+}
+
+#[tokio::test]
+async fn another_devices_payment_takes_no_accepted_nonce_at_a_gateway_that_has_just_started() {
+    let network = with_one_slot().await;
+    let mut payer = network.account();
+    let rival = payer.payment(&network.tip().await, &network.account(), 2);
+    let payments = chain(&network, &mut payer, 1).await;
+    let [keeper, other] = [0, 1].map(Peer::gateway);
+    network.kill(other);
+    accept(&network, &payments).await;
+    network.kill(keeper);
+    network.start(other).unwrap();
+    network.wait_ready(&[other]).await.unwrap();
+    let outcome = settle(&network.gateway(1), network.submit(&rival.intent)).await;
+    assert!(matches!(outcome, Ok(Outcome::Never { .. })), "{outcome:?}");
+    commits(&network, 1, &payments[0]).await;
 }
 
 /// Its pool makes five proofs a second.
@@ -360,10 +358,15 @@ async fn accept(network: &Network, payments: &[SignedIntent]) {
     let (gateway, payee, tip) = (network.gateway(0), network.account(), network.tip().await);
     let others = (0..40).map(|_| network.account().payment(&tip, &payee, 1));
     join_all(others.map(|it| gateway.call(network.prove(&it).at_least(0)))).await;
-    let calls = payments
-        .iter()
-        .map(|it| gateway.ask(network.prove(it).at_least(0)));
-    for outcome in join_all(calls).await {
+    let outcome = async |it: &SignedIntent| match gateway.ask(network.prove(it).at_least(0)).await {
+        // The block with its reservation took over a second.
+        Err(refusal) if refusal.is_queued => {
+            let (intent, wait_ms) = (it.intent.bytes().clone(), 30_000);
+            (gateway.ask(Call::Outcome { intent, wait_ms }.at_least(0))).await
+        }
+        outcome => outcome,
+    };
+    for outcome in join_all(payments.iter().map(outcome)).await {
         assert!(
             matches!(outcome, Ok(Outcome::Accepted { .. })),
             "{outcome:?}"
@@ -374,6 +377,10 @@ async fn accept(network: &Network, payments: &[SignedIntent]) {
 async fn commits_after_the_outage(network: &Network, gateway: u32, payment: &SignedIntent) {
     let replicas = network.nodes_of(Role::Replica);
     replicas.iter().for_each(|it| network.start(*it).unwrap());
+    commits(network, gateway, payment).await;
+}
+
+async fn commits(network: &Network, gateway: u32, payment: &SignedIntent) {
     let last = &payment.intent;
     let is_paid = async || {
         let outcome = network

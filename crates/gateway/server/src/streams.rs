@@ -125,7 +125,7 @@ impl Streams {
         let offers = Kind::new(folder, |it| it)?;
         let mut tasks = JoinSet::new();
         let last_header = LastHeader::of(folder);
-        tasks.spawn(last_header.clone().keep_saving(folder.path().into()));
+        tasks.spawn(last_header.clone().run(folder.clone()));
         tasks.spawn(tally_node::witness::task(folder)?);
         Ok(Self {
             last_header,

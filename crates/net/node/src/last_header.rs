@@ -39,7 +39,7 @@ impl LastHeader {
     }
 
     /// Nothing waits for the file, and a folder that cannot be written does without.
-    pub async fn keep_saving(self, folder: PathBuf) {
+    async fn keep_saving(self, folder: PathBuf) {
         let mut saved = None;
         loop {
             sleep(READING_LIFE).await;

@@ -255,7 +255,7 @@ async fn a_change_of_keys_leaves_the_public_host_in_the_client_file() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_that_is_issued_after_a_revocation_gets_a_standby() {
+async fn a_gateway_that_is_issued_after_a_revocation_can_accept_payments() {
     let (network, revoked) = (Network::start().await, Peer::gateway(0));
     let place = network.operator().layout().place(revoked).unwrap();
     let revoke = ["credential", "revoke", "gateway-0"];
@@ -276,9 +276,9 @@ async fn a_gateway_that_is_issued_after_a_revocation_gets_a_standby() {
         folder.config.gateways = list.to_vec();
         folder.save_config().unwrap();
         network.start(added).unwrap();
-        eventually("it has a standby", async || {
+        eventually("it can reserve", async || {
             let status = network.status(revoked).await.ok()?;
-            (status.ready && status.details["lacks_standby"] == false).then_some(())
+            (status.ready && status.details["not_accepting_because"].is_null()).then_some(())
         })
         .await;
         network.kill(added);

@@ -38,7 +38,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         last_header: LastHeader::of(&folder),
         ..Server::new(&folder.tls, folder.keyring(), &folder.ticket_key()?[..])
     };
-    let saving = server.last_header.clone().keep_saving(folder.path().into());
+    let saving = server.last_header.clone().run(folder.clone());
     let _saving = AbortOnDropHandle::new(tokio::spawn(saving));
     let _witness = AbortOnDropHandle::new(tokio::spawn(tally_node::witness::task(&folder)?));
     monitor::publish_status(server.shared.clone());
