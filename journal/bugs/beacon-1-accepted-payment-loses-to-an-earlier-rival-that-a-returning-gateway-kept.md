@@ -33,7 +33,7 @@ The last also covers the pool's room when dispatchers restart together with the 
 
 ## Test
 
-In [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs), `a_payment_that_no_peer_has_heard_of_outlives_neither_a_cut_nor_a_restart` and `a_nonce_is_not_promised_again_while_only_an_absent_gateways_journal_has_its_payment` failed before.
+In evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)), `a_payment_that_no_peer_has_heard_of_outlives_neither_a_cut_nor_a_restart` and `a_nonce_is_not_promised_again_while_only_an_absent_gateways_journal_has_its_payment` failed before.
 `gateways_that_restart_in_turn_tell_each_other_that_an_absent_one_has_left_nothing` guards the cost.
 
 ## Cost

@@ -47,7 +47,7 @@ At first claims waited for every hold of a gone gateway. `a_hold_ends_with_its_j
 
 ## Test
 
-`a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_ever`, in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs). For the second fix, in [absences.rs](../../crates/gateway/machine/tests/rules/absences.rs):
+`a_claim_waits_for_a_gateway_that_restarts_later_than_the_rest_but_not_for_ever`, in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). For the second fix, in absences.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)):
 `a_payment_commits_from_its_standbys_disk_if_all_restart_and_its_gateway_stays_away` and `a_gateway_that_restarts_behind_a_cut_sends_no_claim_while_that_peer_has_promises`.
 `a_claim_takes_no_nonce_that_only_two_absent_gateways_know_to_be_promised` and `a_claim_takes_no_nonce_that_was_promised_while_its_gateway_was_down` are expected to fail, and show what is left.
 

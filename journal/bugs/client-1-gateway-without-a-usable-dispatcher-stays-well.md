@@ -22,7 +22,7 @@ One second, as for a lost dispatcher, would be too soon. Where each gateway reac
 
 ## Test
 
-`a_gateway_that_alone_reaches_no_prover_leaves_its_jobs_and_callers_to_another` in [standby.rs](../../crates/gateway/machine/tests/rules/standby.rs). It failed before the fix.
+`a_gateway_that_alone_reaches_no_prover_leaves_its_jobs_and_callers_to_another` in standby.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). It failed before the fix.
 
 ## Cost
 

@@ -24,7 +24,7 @@ That left the folders of 447d41e, which list no gateways, while a charter does n
 
 ## Test
 
-`a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met` in [standby.rs](../../crates/gateway/machine/tests/rules/standby.rs). It failed before the fix. So did `a_gateway_whose_folder_lists_no_gateways_does_not_take_itself_for_the_only_one`.
+`a_gateway_is_not_alone_while_the_charter_lists_another_that_it_has_not_met` in standby.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). It failed before the fix. So did `a_gateway_whose_folder_lists_no_gateways_does_not_take_itself_for_the_only_one`.
 
 ## Cost
 

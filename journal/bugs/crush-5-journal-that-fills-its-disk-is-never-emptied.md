@@ -22,7 +22,7 @@ Merely deleting first would lose the jobs that are being rewritten.
 
 ## Test
 
-`a_full_journal_frees_its_own_room` in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs).
+`a_full_journal_frees_its_own_room` in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)).
 
 ## Cost
 

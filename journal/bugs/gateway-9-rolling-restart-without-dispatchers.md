@@ -24,7 +24,7 @@ A stuck gateway takes up orphans, even before its first block, and keeps copies 
 
 ## Test
 
-`accepted_jobs_outlast_rolling_restarts_in_an_outage_of_the_pool_or_the_ledger` in [stops.rs](../../crates/gateway/machine/tests/rules/stops.rs). It failed before the fix.
+`accepted_jobs_outlast_rolling_restarts_in_an_outage_of_the_pool_or_the_ledger` in stops.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). It failed before the fix.
 
 ## Cost
 

@@ -27,7 +27,7 @@ A standby takes up a gateway's jobs at about 80,000 a second, and `tally status`
 
 ## Test
 
-`a_standby_that_is_stopped_while_it_takes_jobs_up_passes_them_on_first` and `a_gateway_with_nobody_to_pass_its_jobs_to_finishes_them_before_it_stops` in [stops.rs](../../crates/gateway/machine/tests/rules/stops.rs). Both failed on the earlier code, with the new figure always false.
+`a_standby_that_is_stopped_while_it_takes_jobs_up_passes_them_on_first` and `a_gateway_with_nobody_to_pass_its_jobs_to_finishes_them_before_it_stops` in stops.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). Both failed on the earlier code, with the new figure always false.
 `a_stopping_gateway_stays_until_another_has_its_accepted_payments` in [gateway_rules.rs](../../crates/cli/tests/end_to_end/gateway_rules.rs) has real processes, and [backlog.rs](../../lab/sim/src/backlog.rs) rolls the gateways in simulation.
 
 ## Cost

@@ -22,7 +22,7 @@ A flag on a recalled job was suggested. It would survive no restart, and the wai
 
 ## Test
 
-`a_claim_that_has_left_bars_its_nonce_whatever_becomes_of_its_gateway` in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs). The simulation's storm of rivals covers the family.
+`a_claim_that_has_left_bars_its_nonce_whatever_becomes_of_its_gateway` in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). The simulation's storm of rivals covers the family.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Comparing the tip with the peer's latest height would starve a gateway that alwa
 
 ## Test
 
-`a_peers_answer_counts_only_once_this_gateway_has_its_blocks` in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs).
+`a_peers_answer_counts_only_once_this_gateway_has_its_blocks` in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)).
 
 ## Cost
 

@@ -26,7 +26,7 @@ A gateway that starts while another has a journal and no block cannot name that 
 
 ## Test
 
-In [absences.rs](../../crates/gateway/machine/tests/rules/absences.rs): `a_gateway_that_restarts_without_the_replicas_stops_neither_claims_nor_promises`, `a_journal_keeps_its_nonces_while_its_gateway_has_had_no_block` and `restarts_with_an_unknown_journal_do_not_keep_claims_waiting`.
+In absences.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)): `a_gateway_that_restarts_without_the_replicas_stops_neither_claims_nor_promises`, `a_journal_keeps_its_nonces_while_its_gateway_has_had_no_block` and `restarts_with_an_unknown_journal_do_not_keep_claims_waiting`.
 
 ## Cost
 

@@ -33,7 +33,7 @@ The first rule stays, for a cut in which most replicas have restarted. If they h
 
 ## Test
 
-In [absences.rs](../../crates/gateway/machine/tests/rules/absences.rs), `a_cut_from_the_replicas_beside_a_stopped_gateway_stops_neither_claims_nor_promises`. `gateways_that_were_cut_off_promise_nothing_if_an_absent_one_may_have_had_a_standby` guards the first two options above.
+In absences.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)), `a_cut_from_the_replicas_beside_a_stopped_gateway_stops_neither_claims_nor_promises`. `gateways_that_were_cut_off_promise_nothing_if_an_absent_one_may_have_had_a_standby` guards the first two options above.
 For the second fix, `the_rosters_tell_gateways_that_were_cut_off_that_two_absent_ones_have_not_been_back` and `the_hour_for_an_absent_gateway_counts_from_its_last_call_and_is_not_waited_twice`.
 
 ## Cost

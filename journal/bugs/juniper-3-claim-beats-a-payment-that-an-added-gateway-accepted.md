@@ -25,7 +25,7 @@ One that is issued while this gateway is in touch can have promised nothing, so 
 
 ## Test
 
-`a_gateway_that_only_the_register_names_is_waited_for_unless_it_was_issued_meanwhile` in [absences.rs](../../crates/gateway/machine/tests/rules/absences.rs), and end to end `a_restarted_standby_knows_of_an_unlisted_gateway_that_stays_away_and_commits_its_payments`.
+`a_gateway_that_only_the_register_names_is_waited_for_unless_it_was_issued_meanwhile` in absences.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)), and end to end `a_restarted_standby_knows_of_an_unlisted_gateway_that_stays_away_and_commits_its_payments`.
 
 ## Cost
 

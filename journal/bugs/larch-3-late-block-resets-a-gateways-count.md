@@ -18,7 +18,7 @@ A block was closed no later than it came, and no later than the block before it 
 
 ## Test
 
-`a_block_that_comes_late_is_as_old_as_its_clock_says_unless_that_has_leapt` in [peers.rs](../../crates/gateway/server/src/peers.rs). The race itself has no test, since it cannot be made to happen every time.
+`a_block_that_comes_late_is_as_old_as_its_clock_says_unless_that_has_leapt` in peers.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). The race itself has no test, since it cannot be made to happen every time.
 
 ## Cost
 

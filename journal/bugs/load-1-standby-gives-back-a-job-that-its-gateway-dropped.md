@@ -22,7 +22,7 @@ Never giving jobs back would double every job in the pool's queue at each false 
 
 ## Test
 
-`a_child_outlasts_a_parent_that_ended_here_and_committed_unseen` and `a_standby_keeps_a_job_that_it_has_called_accepted_itself` in [standby.rs](../../crates/gateway/machine/tests/rules/standby.rs). Both failed before the fix.
+`a_child_outlasts_a_parent_that_ended_here_and_committed_unseen` and `a_standby_keeps_a_job_that_it_has_called_accepted_itself` in standby.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). Both failed before the fix.
 
 ## Cost
 

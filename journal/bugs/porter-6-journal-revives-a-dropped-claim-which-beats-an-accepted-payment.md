@@ -22,7 +22,7 @@ Writing each end down would add a format, and a sync before every answer to a ho
 
 ## Test
 
-`no_restart_revives_a_claim_that_has_yielded` in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs).
+`no_restart_revives_a_claim_that_has_yielded` in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)).
 
 ## Cost
 

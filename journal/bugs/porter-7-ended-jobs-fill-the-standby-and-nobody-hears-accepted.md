@@ -22,7 +22,7 @@ Dropping a copy when its hold is over would lose a revoked gateway's payments. R
 
 ## Test
 
-`a_standby_drops_the_copies_of_jobs_that_have_ended_with_their_nonces_open` in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs). `a_job_that_names_an_era_to_come_is_not_promised` is beside it.
+`a_standby_drops_the_copies_of_jobs_that_have_ended_with_their_nonces_open` in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)). `a_job_that_names_an_era_to_come_is_not_promised` is beside it.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Forgetting the peer would drop the copies of its jobs.
 
 ## Test
 
-`a_zone_that_is_lost_raises_an_alarm_and_counts_no_longer_once_its_gateway_is_revoked` in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs).
+`a_zone_that_is_lost_raises_an_alarm_and_counts_no_longer_once_its_gateway_is_revoked` in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)).
 
 ## Cost
 

@@ -22,7 +22,7 @@ A reckoning that never falls was suggested. The chain clock may rightly leave ou
 
 ## Test
 
-`the_first_blocks_after_a_stall_bring_no_promise` in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs).
+`the_first_blocks_after_a_stall_bring_no_promise` in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)).
 
 ## Cost
 

@@ -6,7 +6,7 @@
 
 **Cause.** The standby took the job up for the paused gateway, and put it back when that returned. It had not noted that the job also stood for the dead one's copy.
 
-**Fix.** A job that a second copy joins is kept, like one that a call has joined ([standby.rs](../../crates/gateway/machine/src/jobs/standby.rs)).
+**Fix.** A job that a second copy joins is kept, like one that a call has joined (standby.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests))).
 
 **Test.** `a_standby_keeps_a_job_for_a_dead_gateway_when_another_that_had_it_is_back` fails without it.
 

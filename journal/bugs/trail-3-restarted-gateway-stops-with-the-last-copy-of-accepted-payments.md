@@ -22,7 +22,7 @@ Counting them was not enough. A second rolling restart in one outage then hung, 
 
 ## Test
 
-`a_gateway_that_has_had_no_block_stays_for_the_jobs_of_its_journal` in [evidence.rs](../../crates/gateway/machine/tests/rules/evidence.rs).
+`a_gateway_that_has_had_no_block_stays_for_the_jobs_of_its_journal` in evidence.rs (at f7f2eda3; [what replaced it](../keepers.md#the-tests)).
 
 ## Cost
 

@@ -18,7 +18,7 @@ gateway:
   count: 2
   resources:
     requests: { cpu: 4, memory: 8Gi }
-  # Holds accepted payments until they commit. A full queue takes 2 GiB, and so do the copies for others.
+  # Holds only what a gateway of 0.6.0 had accepted, until the upgrade has finished those payments.
   disk: 8Gi
   storageClass: ""
   # Each gateway has its own address, for TCP and UDP.

@@ -5,7 +5,7 @@ metadata:
 spec:
   automountServiceAccountToken: false
   enableServiceLinks: false
-  # As under systemd. A gateway may need it to pass on a surge's accepted payments.
+  # As under systemd.
   terminationGracePeriodSeconds: 90
   securityContext:
     runAsNonRoot: true

@@ -1,0 +1,74 @@
+# Keepers: the gateway's half of reservations
+
+## The problem
+
+`accepted` rested on a second agreement, among all gateways: standbys, holds, journals, rosters and nine obstacles. [At full size](stairs-with-watches.md) its links carried 58,000 packets a second at any load,
+and every gateway watched every account that any other had accepted. Any gateway's start or loss stopped all promises for 68 blocks. Each round of testing found another way to lose a payment, and `journal/bugs/` has over twenty.
+
+## The design
+
+The ledger reserves the nonce, and the replicas store the job. [The manual](../docs/gateway.md#accepted-payments) describes it. One rule shaped the gateway's part: **only blocks say what a gateway keeps.**
+Orders may be lost, and nothing tracks them. A job that ends for any local reason, or a grant that comes for a job that has gone, leaves a reservation with no job, and that is fetched. So no ending needs a rule of its own, except the three that release.
+
+| Question | Chosen | Turned down |
+|---|---|---|
+| How orders reach the log | A field of their own, sent once. A job asks again after 3 s if a caller still waits | Among the batches, which are counted and sent again after an election. Two more queues would have had to count entries that hold no job |
+| When a job counts as promised, for the pool and for setbacks | At the grant | When it is ordered, as a copy did. A refused order would then need a way back |
+| A copy of a reserved job at another gateway | It runs as any job, and its caller hears `accepted` from the keeper's grant | Parking it. That saves a proof, but a phone that stays could no longer get round a keeper that limps |
+| A job that another gateway has adopted | It is dropped, unless it has a caller or a proof | Keeping it. A rolling restart would prove a gateway's share twice for 10 s |
+| When a promise's patience ends here | Nothing is released, and the ledger ends it by its own clock | A release. Another gateway may have just extended it, in a block that this one has not seen |
+| A frozen payment | It stays reserved, and is tried every 2 s as before | A release, which would end it for a freeze of a few seconds. The owner's cancel passes either way |
+| A fetched job whose witness the pool refuses | Released after 60 refusals | At the first, which would let one wrong prover end a promise. Never, which would let a stolen gateway key hold a nonce for an hour |
+| A repeat of a cancel that came before the grant | It stays held back | Counting the repeat as later. One device's void, which its wallet sends again by itself, would then end another device's accepted payment |
+| How soon ancestors are needed | From the reservations above them | From the children in the table, as before. A child may be with another keeper |
+| Promises while proofs queue for the log | Still refused, by the old rule | Deleting that rule, as planned. Promised jobs now go first, but if all are promised that helps none |
+| The upgrade | A new gateway calls the old roster, which stops the old ones' promises, and holds claims back while any has some | An operator's pause before the gateways' restart. It is one more step, and forgetting it would break promises silently |
+
+None of the turned-down options was built.
+
+The bulletins had three more jobs. An outage is now one in which most dispatchers answer and none has a later block. The leader says whether another gateway reaches the pool. Lost races go to every replica, and come back in slices.
+One case changed: a gateway that reaches neither a replica nor a dispatcher can no longer learn that all the others are as badly off, and sends its callers away.
+
+## What it costs
+
+- `accepted` waits for a block. A job whose proof is only overdue, and not quoted as far back, hears `is_queued` after 1 s and `accepted` at its next wait.
+- An account has at most 64 reservations, where a chain of any length could be accepted.
+- A cancel that reaches a gateway in the block before the grant loses, unless its wallet tries another gateway.
+
+## What the tests found
+
+| What we first built | What happened | The mend |
+|---|---|---|
+| A repeated call extended the job's patience, and did not mark it | The deleted renewal of copies had done that marking. A job that was now in time was still called too late | It is marked |
+| One order for a job in 3 s | A call with more patience, soon after the first grant, waited those 3 s for its extension | An order that fell short is made again at once |
+| Once a sender was told `is_queued`, every waiting caller was owed `accepted` | A caller that had begun to wait for the receipt earlier got `accepted` in its place | Only callers that come afterwards |
+| A rival that was held back left the pool under a new id | Its caller's timer went with the old id, so it was silent past the 1.1 s after which clients copy | It hears at once that it is queued |
+
+## The tests
+
+The machine's tests gave each gateway a ledger of its own. They now share one, with the ledger's real reservations and the replica's real cutter. All names are in `crates/gateway/machine/tests/rules/`.
+
+| Of 0.6.0 | What became of them |
+|---|---|
+| standby.rs: a lost gateway or zone, a second loss, a quick restart, a gateway that cannot finish, a false alarm, a full queue, lifted claims, a parent that committed unseen, ancestors' due times, a copy's end | keeping.rs, case for case |
+| standby.rs: a calm payment, no `accepted` before a second place has the job, a cut zone, a lost bulletin, ancestors that nobody was promised, patience in small steps | reserving.rs. The second place is a majority of the replicas, and a lost bulletin is a lost order |
+| standby.rs: claims that yield | rivals.rs |
+| standby.rs: a zone that is cut off lets readers go | outages.rs, by the dispatchers |
+| standby.rs: three cases of a standby that also has the job, and two of a gateway that takes itself for the only one | One case of an adopter that has the job already. No gateway counts the others any more |
+| rivals.rs, evidence.rs: an earlier rival at a peer that is paused, cut off, behind or unchecked; a claim that has left for the log; strays | rivals.rs. **The demand is turned round:** the old tests wanted no `accepted` while a rival might win. The new ones want that an accepted payment wins, for a claim, a payment, a cancel and a veto |
+| rivals.rs: seven cases of how long a hold lasts | A rival waits for as long as the reservation stands; a cancel frees an adopted chain's nonces; nothing is left of a chain that has ended |
+| rivals.rs: forgeries, submitted parents, onlookers | rivals.rs, the same |
+| evidence.rs: an era to come, the first blocks after a stall, the pause | reserving.rs. The pause itself is the leader's, and is tested on real processes |
+| evidence.rs, absences.rs, stops.rs: full and hanging disks | reserving.rs, with the replicas' stores stuck |
+| absences.rs: the two cases that were expected to fail (beacon-2) | rivals.rs: `no_claim_takes_a_nonce_that_was_promised_by_gateways_which_have_all_gone`, which passes |
+| absences.rs, evidence.rs: how long an absent gateway stops promises and claims, its alarms, the rosters, being out of touch | reserving.rs: no start, loss or absence stops either, even for a block |
+| stops.rs: rolling restarts in an outage, restarts of every gateway, no new patience | keeping.rs, with no disk. inherited.rs has the last for a journal of 0.6.0 |
+| stops.rs: four cases of a gateway that stays for the last copy | Gone with last copies. On real processes a gateway now stops in an outage, and its payments commit |
+| sent_chains.rs | rivals.rs and keeping.rs |
+| disks.rs | It is about reads, and is unchanged |
+
+Other tests of `accepted` now wait one block for it. On real processes, the gateways lose their disks, and a revoked gateway's payments must commit, where they were given up.
+
+The simulation's oracle excused any rival that was sent after the payment. It now excuses only a cancel or veto that was sent after the grant. It also demands that `accepted` is said under a block that holds the reservation,
+that no block ends that reservation without one of the stated reasons, and that some gateway runs each job 5 s after a gateway's loss and 15 s after a storm. The storm also kills every gateway at once.
+It has one new excuse: most replicas have lost their disks since the job came, which only the simulation's abstract log outlives.
