@@ -43,6 +43,7 @@ One case changed: a gateway that reaches neither a replica nor a dispatcher can 
 | One order for a job in 3 s | A call with more patience, soon after the first grant, waited those 3 s for its extension | An order that fell short is made again at once |
 | Once a sender was told `is_queued`, every waiting caller was owed `accepted` | A caller that had begun to wait for the receipt earlier got `accepted` in its place | Only callers that come afterwards |
 | A rival that was held back left the pool under a new id | Its caller's timer went with the old id, so it was silent past the 1.1 s after which clients copy | It hears at once that it is queued |
+| Any sender that had waited 1 s for a grant heard `is_queued` | In the simulation, 4 of 8 seeds with 300 ms on a gateway's links missed 3 s for a receipt. The wallet's second call cost a round trip | A gateway whose rows are late stays silent. And a job that is in a batch is not reserved |
 
 ## The tests
 

@@ -19,9 +19,9 @@ use crate::world::{PROMISING, Summary, TICK, World};
 /// With the chains, that is about 20 s of work for one prover.
 const PHONES: usize = 40;
 /// The seeds of their owners' keys. A wallet would gather so many payments into a few transactions.
-const CHAINS: [u8; 3] = [200, 201, 202];
-/// Only the first 64 of an account are reserved, so one more chain makes up the promises.
-const CHAIN_LENGTHS: [usize; 3] = [180, 180, 64];
+const CHAINS: [u8; 4] = [200, 201, 202, 203];
+/// Only the first 64 of an account are reserved.
+const CHAIN_LENGTHS: [usize; 4] = [180, 60, 60, 60];
 const CANCELS: usize = 10;
 const FEWEST_OWED: usize = 200;
 const TAPPING: Duration = Duration::from_secs(3);

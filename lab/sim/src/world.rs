@@ -116,8 +116,8 @@ fn weather_a_storm(mut world: World) -> Result<Summary> {
 }
 
 /// Only the first limp, with a fault that few seeds draw: a gateway's links are at their slowest.
-pub fn slow_gateway(seed: u64) -> Result<()> {
-    let mut net = Network::new(seed, false);
+pub fn slow_gateway(seed: u64, print_trace: bool) -> Result<()> {
+    let mut net = Network::new(seed, print_trace);
     let setting = Setting::draw(&mut net.rng, 0, &[])?;
     let mut world = World::new(net, setting)?;
     world.run_until(WARM_UP)?;

@@ -92,7 +92,8 @@ fn accepted_chains_outlast_crashes_freezes_outages_and_rolling_restarts_with_few
 #[test]
 fn taps_get_their_receipts_in_time_when_all_of_a_gateways_links_turn_slow() {
     for seed in 0..24 {
-        tally_sim::slow_gateway(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        tally_sim::slow_gateway(seed, false)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 

@@ -132,7 +132,9 @@ fn state(figures: &Figures) -> &'static str {
 fn node_status(figures: &Figures, is_retired: bool, feed_alarm: Option<String>) -> NodeStatus {
     let is_revoked = is_retired || figures.unfit == Some(Unfit::Revoked);
     let state = state(figures);
-    let lasting = (figures.obstacle).filter(|(_, lasted)| *lasted >= LONGEST_OBSTACLE);
+    // An upgrade goes on only while no node has an alarm.
+    let lasting =
+        (figures.obstacle).filter(|(_, lasted)| *lasted >= LONGEST_OBSTACLE && figures.is_upgraded);
     let obstacle = lasting.map(|(why, _)| format!("it can call no payment accepted: {why}"));
     NodeStatus {
         ready: state == SERVING && figures.usable_replicas > 0,

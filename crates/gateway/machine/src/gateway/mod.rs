@@ -236,11 +236,9 @@ impl<C: Caller> Gateway<C> {
             self.offers.next_opening(),
             (self.offers.more_spare_at(self.out.now)).filter(|_| self.jobs.holds_large()),
             self.out.watches.next_interest(),
-            (self
-                .jobs
-                .orders
-                .next_bundle(self.out.lost_races.has_untold()))
-            .filter(|_| self.chain.is_some()),
+            (self.jobs.orders)
+                .next_bundle(self.out.now, self.out.lost_races.has_untold())
+                .filter(|_| self.chain.is_some()),
         ];
         others
             .into_iter()

@@ -10,7 +10,9 @@ use tally_protocol::{Keyring, MAX_ORDERS, Order, Reserve};
 use crate::{
     Caller, Output,
     chain::Chain,
-    limits::{BUNDLE_BYTES, BUNDLE_SPACING, JOB_OVERHEAD_BYTES, ORDER_WITHIN, UNORDERED_BYTES},
+    limits::{
+        BUNDLE_BYTES, BUNDLE_SPACING, JOB_OVERHEAD_BYTES, ORDER_WITHIN, TICK, UNORDERED_BYTES,
+    },
     offers::millis,
     outbox::Outbox,
 };
@@ -27,7 +29,7 @@ struct Bundle {
 #[derive(Default)]
 pub(crate) struct Orders {
     unsent: VecDeque<(Reserve, StoredJob)>,
-    next_bundle: Option<Instant>,
+    last_bundle: Option<Instant>,
     last_serial: u64,
     /// They leave in order, so that no child passes its parent.
     bundles: VecDeque<Bundle>,
@@ -66,15 +68,19 @@ impl Orders {
         }
     }
 
-    /// When [`Self::send_bundle`] will next send one, if anything waits for it.
-    pub fn next_bundle(&self, has_races: bool) -> Option<Instant> {
-        (self.next_bundle).filter(|_| has_races || !self.unsent.is_empty())
+    /// When [`Self::send_bundle`] will next send one. Lost races alone can wait, as they go out with a block.
+    pub fn next_bundle(&self, now: Instant, has_races: bool) -> Option<Instant> {
+        let spacing = match self.unsent.is_empty() {
+            true => has_races.then_some(TICK)?,
+            false => BUNDLE_SPACING,
+        };
+        Some(self.last_bundle.map_or(now, |it| it + spacing))
     }
 
     /// Lost races go to every replica too, so they ride along.
     pub fn send_bundle<C: Caller>(&mut self, chain: &Chain, out: &mut Outbox<C>, keys: &Keyring) {
-        let has_news = !self.unsent.is_empty() || out.lost_races.has_untold();
-        if !has_news || self.next_bundle > Some(out.now) {
+        let due = self.next_bundle(out.now, out.lost_races.has_untold());
+        if due.is_none_or(|it| it > out.now) {
             return;
         }
         let lost_races = out.lost_races.take_untold();
@@ -91,7 +97,7 @@ impl Orders {
             reserves.push((reserve, size(&job)));
             jobs.push(job);
         }
-        self.next_bundle = Some(out.now + BUNDLE_SPACING * u32::from(self.unsent.is_empty()));
+        self.last_bundle = self.unsent.is_empty().then_some(out.now);
         self.last_serial += 1;
         let replicas = Vec::from_iter(keys.replicas().iter().map(|it| it.index as usize));
         if !reserves.is_empty() {

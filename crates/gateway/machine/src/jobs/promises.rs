@@ -112,13 +112,16 @@ impl<C: Caller> Jobs<C> {
                 || (is_checked && obstacle == Some(Obstacle::LogQueue))
                 || (is_owners && self.blocks == Blocks::Outage)
                 || self.pool_reach == PoolReach::LostByAll);
-        if may_ask {
+        // The receipt of one that is in a batch comes before any grant would.
+        if may_ask && !job.is_sent() {
             self.reserve(chain, now, id);
         }
+        // Behind a slow link of its own, a second call would only delay the receipt.
+        let answers_meanwhile = may_ask && !out.watches.are_late(now);
         let job = &mut self.table[id];
         for waiter in std::mem::take(&mut job.waiters) {
             let proves_sooner = waiter.own_proof.is_some_and(|own| own < wait);
-            let stays = must_stay || proves_sooner || (may_ask && has_waited(&waiter));
+            let stays = must_stay || proves_sooner || (answers_meanwhile && has_waited(&waiter));
             if !is_due(&waiter) {
                 job.waiters.push(waiter);
             } else if waiter.is_sender && is_open && stays {
