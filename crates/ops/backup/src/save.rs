@@ -17,7 +17,7 @@ use tally_history::{
     Uploaded, Writer, read_mark,
 };
 use tally_node::NodeFolder;
-use tally_replica::LOG;
+use tally_replica::{JOBS, LOG};
 use tally_timing::unix_time;
 use walkdir::WalkDir;
 
@@ -206,7 +206,10 @@ fn copy(
     let entries = WalkDir::new(&data).min_depth(1).follow_links(true);
     let is_data = |it: &walkdir::DirEntry| {
         let is_named = |name: &&str| it.file_name() == *name;
-        ![LOST_AND_FOUND, OUTGOING, REPLACED].iter().any(is_named)
+        // Jobs hold witnesses, and a backup is kept for good.
+        ![JOBS, LOST_AND_FOUND, OUTGOING, REPLACED]
+            .iter()
+            .any(is_named)
             && it.path().extension().is_none_or(|it| it != UNFINISHED)
     };
     for entry in entries.into_iter().filter_entry(is_data) {
