@@ -65,7 +65,7 @@ impl State for LedgerState {
 
     fn reservations(&self, keys: &[AccountKey]) -> Vec<Arc<AccountReservations>> {
         let found = keys.iter().filter_map(|key| self.0.reservations().of(key));
-        found.cloned().collect()
+        found.map(Arc::new).collect()
     }
 
     fn kept_by(&self, run: Run) -> Vec<AccountKey> {

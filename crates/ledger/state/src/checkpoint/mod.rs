@@ -275,7 +275,7 @@ impl Checkpoints {
         }
         let mut file = self.create(format!("reservations-{height}"))?;
         for account in all.accounts() {
-            file.append(|out| out.extend(tally_protocol::encode(account)))?;
+            file.append(|out| out.extend(tally_protocol::encode(&account)))?;
         }
         file.finish(RESERVATIONS_EXTENSION).map(Some)
     }

@@ -71,8 +71,9 @@ impl Chain {
 
     fn standing(&self) -> BTreeMap<(AccountId, u64), Reservation> {
         let all = self.view().reservations().accounts();
-        let each =
-            all.flat_map(|held| (held.chain.iter()).map(|it| ((held.account, it.nonce), *it)));
+        let each = all.flat_map(|held| {
+            (held.chain.into_iter()).map(move |it| ((held.account, it.nonce), it))
+        });
         each.collect()
     }
 

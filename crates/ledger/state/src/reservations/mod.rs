@@ -7,15 +7,19 @@
 //!    without a commit. No other order, however late or often it comes, ends one or shortens its time.
 //! 4. Reservations only ever reject. No root covers them, so replicas compare their [digests](Reservations::digest).
 
-use std::{collections::BTreeSet, sync::Arc};
+mod sorted_set;
+mod table;
 
-use rpds::{HashTrieMapSync, RedBlackTreeSetSync};
+use std::{collections::BTreeMap, sync::Arc};
+
 use tally_protocol::{
     AccountId, AccountReservations, CONTEST_MS, Hash, Intent, IntentId, MAX_RESERVATION_MS,
     MAX_RESERVATIONS_OF_ACCOUNT, Namespace, Order, Orders, Register, Reservation, Reserve, Run,
 };
 
-/// Of reservations, and of the accounts that have one or are contested. They take about 800 MB.
+use self::{sorted_set::SortedSet, table::Table};
+
+/// Of reservations, and of the accounts that have one or are contested. They take about 600 MB.
 pub const MAX_RESERVATIONS: usize = 2_000_000;
 /// The accounts that one block clears of expired reservations, and the reservations that it lets gateways
 /// adopt. After a leap of the clock, all at once would hold up that block for seconds.
@@ -27,11 +31,11 @@ type Key = [u8; 16];
 /// Cloning is cheap, and the clone goes its own way.
 #[derive(Clone, Debug, Default)]
 pub struct Reservations {
-    accounts: HashTrieMapSync<Key, Arc<AccountReservations>>,
+    accounts: Table,
     /// Each account, under the earliest of its times.
-    by_time: RedBlackTreeSetSync<(u64, Key)>,
+    by_time: SortedSet<(u64, Key)>,
     /// Each reservation's keeper, height of grant, account and nonce.
-    by_keeper: RedBlackTreeSetSync<(Run, u64, Key, u64)>,
+    by_keeper: SortedSet<(Run, u64, Key, u64)>,
     digest: [u8; 32],
     /// Of the last block.
     clock: u64,
@@ -62,7 +66,7 @@ pub struct ReservationChanges {
 impl Reservations {
     /// How many there are. Some may be past their time, for a few blocks after very many expired together.
     pub fn len(&self) -> usize {
-        self.by_keeper.size()
+        self.by_keeper.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -75,14 +79,13 @@ impl Reservations {
     }
 
     /// The account whose id starts with `key`. Of two such, only the first to ask is granted any.
-    pub fn of(&self, key: &Key) -> Option<&Arc<AccountReservations>> {
-        (!self.accounts.is_empty()).then(|| self.accounts.get(key))?
+    pub fn of(&self, key: &Key) -> Option<AccountReservations> {
+        (self.by_time.len() > 0).then(|| self.accounts.of(key))?
     }
 
     pub fn get(&self, account: &AccountId, nonce: u64) -> Option<&Reservation> {
-        let held = self.of(&key_of(account))?;
-        let place = nonce.checked_sub(held.chain.first()?.nonce)?;
-        (held.chain.get(usize::try_from(place).ok()?)).filter(|_| held.account == *account)
+        let (holder, found) = self.accounts.get(&key_of(account), nonce)?;
+        (holder == *account).then_some(found)
     }
 
     /// Whether this intent's job must still be kept.
@@ -103,32 +106,30 @@ impl Reservations {
     }
 
     /// In an order that every replica shares.
-    pub fn accounts(&self) -> impl Iterator<Item = &Arc<AccountReservations>> {
-        self.by_time.iter().map(|(_, key)| &self.accounts[key])
+    pub fn accounts(&self) -> impl Iterator<Item = AccountReservations> {
+        (self.by_time.iter_from(Default::default())).filter_map(|(_, key)| self.of(key))
     }
 
     /// The runs that keep any, rising.
     pub fn keepers(&self) -> impl Iterator<Item = Run> {
-        let first_from = |run| Some(self.by_keeper.range((run, 0, [0; 16], 0)..).next()?.0);
+        let first_from = |run| Some(self.by_keeper.iter_from((run, 0, [0; 16], 0)).next()?.0);
         std::iter::successors(first_from(0), move |run| first_from(run.checked_add(1)?))
     }
 
     /// The account of each reservation that `run` keeps, oldest grant first.
     pub fn kept_by(&self, run: Run) -> impl Iterator<Item = Key> {
-        let kept = self.by_keeper.range((run, 0, [0; 16], 0)..);
+        let kept = self.by_keeper.iter_from((run, 0, [0; 16], 0));
         kept.take_while(move |it| it.0 == run).map(|it| it.2)
     }
 
     /// Those that later blocks granted.
     pub fn granted_after(&self, height: u64) -> impl Iterator<Item = (AccountId, &Reservation)> {
         let of_run = move |run| {
-            let later = self.by_keeper.range((run, height + 1, [0; 16], 0)..);
+            let later = self.by_keeper.iter_from((run, height + 1, [0; 16], 0));
             later.take_while(move |it| it.0 == run)
         };
-        (self.keepers().flat_map(of_run)).filter_map(|(_, _, key, nonce)| {
-            let account = self.accounts[key].account;
-            Some((account, self.get(&account, *nonce)?))
-        })
+        let later = self.keepers().flat_map(of_run);
+        later.filter_map(|(_, _, key, nonce)| self.accounts.get(key, *nonce))
     }
 
     /// What [`Self::accounts`] gave after a block with this `clock`.
@@ -137,7 +138,7 @@ impl Reservations {
             clock,
             ..Self::default()
         };
-        accounts.into_iter().for_each(|it| all.replace(it));
+        (accounts.into_iter()).for_each(|it| all.replace(&nothing_of(it.account), &it));
         all
     }
 
@@ -155,11 +156,11 @@ impl Reservations {
             all: self,
             height: block.height,
             register: block.register,
-            changed: BTreeSet::new(),
+            changed: BTreeMap::new(),
             kept: Vec::new(),
             adopted: 0,
         };
-        if !step.all.accounts.is_empty() {
+        if step.all.by_time.len() > 0 {
             block.accepted.for_each(|intent| step.pass(intent));
             step.expire();
         }
@@ -173,27 +174,21 @@ impl Reservations {
                 step.obey(signed.run, order, &block.state_of);
             }
         }
-        let Step { changed, kept, .. } = step;
-        let now = |account| match self.of(&key_of(&account)) {
-            Some(held) if held.account == account => held.clone(),
-            _ => Arc::new(nothing_of(account)),
-        };
         ReservationChanges {
-            accounts: changed.into_iter().map(now).collect(),
-            kept,
+            accounts: step.changed.into_values().collect(),
+            kept: step.kept,
         }
     }
 
     /// The one place that writes, so the indexes and the digest cannot stray.
-    fn replace(&mut self, new: AccountReservations) {
+    fn replace(&mut self, old: &AccountReservations, new: &AccountReservations) {
         let (account, key) = (new.account, key_of(&new.account));
-        let old = (self.accounts.get(&key).cloned()).unwrap_or_else(|| nothing_of(account).into());
         for it in old.chain.iter().filter(|it| !new.chain.contains(it)) {
-            (self.by_keeper).remove_mut(&(it.keeper, it.granted_at, key, it.nonce));
+            (self.by_keeper).remove(&(it.keeper, it.granted_at, key, it.nonce));
             self.toggle(Namespace::Reservations.hash(&(account, it)));
         }
         for it in new.chain.iter().filter(|it| !old.chain.contains(it)) {
-            (self.by_keeper).insert_mut((it.keeper, it.granted_at, key, it.nonce));
+            (self.by_keeper).insert((it.keeper, it.granted_at, key, it.nonce));
             self.toggle(Namespace::Reservations.hash(&(account, it)));
         }
         for until in [old.contested_until, new.contested_until] {
@@ -201,15 +196,12 @@ impl Reservations {
                 self.toggle(Namespace::Reservations.hash(&(account, until)));
             }
         }
-        let (was_due, is_due) = (first_time(&old), first_time(&new));
+        let (was_due, is_due) = (first_time(old), first_time(new));
         if was_due != is_due {
-            was_due.inspect(|time| _ = self.by_time.remove_mut(&(*time, key)));
-            is_due.inspect(|time| self.by_time.insert_mut((*time, key)));
+            was_due.inspect(|time| self.by_time.remove(&(*time, key)));
+            is_due.inspect(|time| self.by_time.insert((*time, key)));
         }
-        match is_due {
-            Some(_) => self.accounts.insert_mut(key, new.into()),
-            None => _ = self.accounts.remove_mut(&key),
-        }
+        self.accounts.put(&key, new);
     }
 
     fn toggle(&mut self, hash: Hash) {
@@ -222,7 +214,7 @@ struct Step<'a> {
     all: &'a mut Reservations,
     height: u64,
     register: &'a Register,
-    changed: BTreeSet<AccountId>,
+    changed: BTreeMap<AccountId, Arc<AccountReservations>>,
     kept: Vec<(Run, Key)>,
     adopted: usize,
 }
@@ -242,23 +234,22 @@ impl Step<'_> {
     }
 
     fn write(&mut self, account: AccountId, change: impl FnOnce(&mut AccountReservations)) {
-        let old = self.all.of(&key_of(&account));
-        let mut new = old.map_or_else(|| nothing_of(account), |it| (**it).clone());
-        if new.account != account || old.is_none() && self.all.accounts.size() >= MAX_RESERVATIONS {
+        let has_room = self.all.by_time.len() < MAX_RESERVATIONS;
+        let old =
+            (self.all.of(&key_of(&account))).or_else(|| has_room.then(|| nothing_of(account)));
+        let Some(old) = old.filter(|it| it.account == account) else {
             return;
-        }
+        };
+        let mut new = old.clone();
         change(&mut new);
-        if old.map_or_else(|| first_time(&new).is_some(), |it| **it != new) {
-            self.all.replace(new);
-            self.changed.insert(account);
+        if new != old {
+            self.all.replace(&old, &new);
+            self.changed.insert(account, new.into());
         }
     }
 
     /// `intent` has committed. If its own time ends in this block, that takes no child along.
     fn pass(&mut self, intent: &Intent) {
-        if self.all.of(&key_of(&intent.account())).is_none() {
-            return;
-        }
         let state = (intent.nonce() + 1, Reserve::half(&intent.new_commitment()));
         self.write(intent.account(), |held| {
             let next = held.chain.iter().position(|it| (it.nonce, it.old) == state);
@@ -266,13 +257,19 @@ impl Step<'_> {
         });
     }
 
+    fn listed(&self, key: &Key) -> AccountReservations {
+        self.all
+            .of(key)
+            .expect("the indexes list only what the table has")
+    }
+
     fn expire(&mut self) {
         for _ in 0..MOST_PER_BLOCK {
-            let Some((_, key)) = (self.all.by_time.first()).filter(|it| it.0 < self.all.clock)
-            else {
+            let first = self.all.by_time.iter_from(Default::default()).next();
+            let Some(&(_, key)) = first.filter(|it| it.0 < self.all.clock) else {
                 return;
             };
-            self.edit(self.all.accounts[key].account, |_| {});
+            self.edit(self.listed(&key).account, |_| {});
         }
     }
 
@@ -344,7 +341,7 @@ impl Step<'_> {
             let Some(key) = self.all.kept_by(from).next() else {
                 return;
             };
-            let held = &self.all.accounts[&key];
+            let held = self.listed(&key);
             self.adopted += held.chain.iter().filter(|it| it.keeper == from).count();
             self.kept.push((run, key));
             self.edit(held.account, |held| {
