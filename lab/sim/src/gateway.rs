@@ -1,7 +1,8 @@
 //! Carries out what a gateway's machine and its router of jobs ask for.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use std::{cell::Cell, rc::Rc};
 
 use anyhow::Result;
 use rand::prelude::*;
@@ -10,8 +11,8 @@ use tally_gateway_machine::{
     self as machine, Config, Output, Probed, Read, ReadKind, Slice, StreamId, limits::TICK,
 };
 use tally_pool_link::Router;
-use tally_protocol::{Grant, SigningKey};
-use tally_timing::STALL;
+use tally_protocol::{Grant, IntentId, Run, SigningKey};
+use tally_timing::SLOWEST_ANSWER;
 
 use crate::door::Caller;
 use crate::network::{Kind, LinkId, Network, Node};
@@ -22,14 +23,9 @@ use crate::world::World;
 pub struct Gateway {
     pub machine: machine::Gateway<Caller>,
     pub router: Router,
-    /// On its disk, which outlives it.
-    pub journal: BTreeMap<u64, pb::JournalSegment>,
-    /// Or else its next start may find the disk empty.
-    pub keeps_its_disk: bool,
+    run: Run,
     /// By dispatcher.
     pub pool_links: BTreeMap<usize, LinkId>,
-    /// By gateway.
-    peer_links: BTreeMap<usize, LinkId>,
     feed: (LinkId, StreamId),
     offers: (LinkId, StreamId),
 }
@@ -42,21 +38,17 @@ impl Gateway {
             keyring: setting.keyring().clone(),
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
-            datagram_key: None,
-            has_gateway_list: true,
             cores: 2,
-            run: net.now.as_micros() as u64 + 1,
+            run: ((net.now.as_micros() as u64 + 1) << 16) + index as u64,
             near_replicas: Vec::from_iter(
                 (0..setting.replicas()).filter(|it| setting.are_near(index, *it)),
             ),
         };
         Self {
+            run: config.run,
             machine: machine::Gateway::new(epoch + net.now, config),
             router: Router::default(),
-            journal: BTreeMap::new(),
-            keeps_its_disk: false,
             pool_links: BTreeMap::new(),
-            peer_links: BTreeMap::new(),
             feed: (0, 0),
             offers: (0, 0),
         }
@@ -70,18 +62,11 @@ fn body(heard: Heard) -> ReplyBody {
 
 impl World {
     pub fn start_gateway(&mut self, index: usize) {
-        for (number, segment) in self.gateways[index].journal.clone() {
-            self.gateways[index].machine.recover(number, segment);
-        }
         self.net
             .every(Node::Gateway(index), tally_pool_link::TICK, move |world| {
                 world.gateways[index].router.handle_tick(world.net.now);
                 Ok(())
             });
-        for peer in (0..self.setting.gateways).filter(|peer| *peer != index) {
-            let is_near = self.setting.are_near(index, peer);
-            (self.gateways[index].machine).meet(self.epoch + self.net.now, peer as u32, is_near);
-        }
         (0..self.setting.dispatchers).for_each(|to| self.dial_as_gateway(index, to));
         if self.net.has_capacity(Node::Gateway(index)) {
             self.net
@@ -91,7 +76,6 @@ impl World {
                 });
         }
         self.introduce_mirrors(index);
-        self.keep_calling_rosters(index);
     }
 
     pub fn introduce_mirrors(&mut self, index: usize) {
@@ -151,9 +135,6 @@ impl World {
             }
             let Some(output) = machine.poll_output(now) else {
                 let due = machine.poll_timeout() - self.epoch;
-                if let Some(write) = machine.poll_journal(now) {
-                    self.write_journal(index, write);
-                }
                 self.net.wake(Node::Gateway(index), due);
                 return Ok(());
             };
@@ -161,23 +142,27 @@ impl World {
         }
     }
 
-    /// A crash loses the write that is under way.
-    fn write_journal(&mut self, index: usize, write: machine::JournalWrite) {
-        const SYNC: std::time::Duration = std::time::Duration::from_millis(5);
-        self.net.after(Node::Gateway(index), SYNC, move |world| {
-            let journal = &mut world.gateways[index].journal;
-            journal.retain(|number, _| !write.obsolete.contains(number));
-            let segments = journal.values().chain(write.segment.iter().map(|it| &it.1));
-            let jobs = segments.map(|it| it.jobs.len()).sum();
-            if world.setting.journal_jobs.is_some_and(|room| room < jobs) {
-                world
-                    .net
-                    .note(Node::Gateway(index), "writes to a full disk");
-                return world.tell_gateway(index, |it, now| it.handle_journal_failed(now));
+    /// The machine is told once: of the answer that the result is called with, or that none came in time.
+    fn await_answer<T: 'static, Tell>(
+        &mut self,
+        index: usize,
+        longest: Duration,
+        tell: Tell,
+    ) -> impl FnOnce(&mut World, T) -> Result<()> + use<T, Tell>
+    where
+        Tell: FnOnce(&mut machine::Gateway<Caller>, Instant, Option<T>) + 'static,
+    {
+        let run = self.gateways[index].run;
+        let tell = Rc::new(Cell::new(Some(tell)));
+        let end = move |world: &mut World, answer| match tell.take() {
+            Some(tell) if world.gateways[index].run == run => {
+                world.tell_gateway(index, |it, now| tell(it, now, answer))
             }
-            journal.extend(write.segment);
-            world.tell_gateway(index, |it, now| it.handle_journal_written(now))
-        });
+            _ => Ok(()),
+        };
+        let late = end.clone();
+        (self.net).after(Node::Gateway(index), longest, move |it| late(it, None));
+        move |world, answer| end(world, Some(answer))
     }
 
     fn carry_out(&mut self, index: usize, output: Output<Caller>) -> Result<()> {
@@ -245,17 +230,29 @@ impl World {
                 self.gateways[index].offers = (link, stream);
                 self.open_stream(node, replica, link);
             }
-            Output::Bulletin(peer, bulletin) => {
-                let (peer, net) = (peer as usize, &mut self.net);
-                let link = self.gateways[index].peer_links.entry(peer).or_default();
-                if net.peer(*link, node).is_none() {
-                    *link = net.open(node, Node::Gateway(peer), STALL, |_| Ok(()));
+            Output::PutJobs {
+                serial,
+                replicas,
+                bundle,
+            } => {
+                for replica in replicas {
+                    let end =
+                        self.await_answer(index, 2 * SLOWEST_ANSWER, move |it, _, is_stored| {
+                            it.handle_jobs_stored(serial, is_stored == Some(true))
+                        });
+                    self.put_jobs((node, replica), bundle.clone(), end);
                 }
-                net.send(*link, node, Kind::Bulletin.of(&bulletin), move |world| {
-                    world.tell_gateway(peer, |it, now| {
-                        it.handle_bulletin(now, index as u32, bulletin)
-                    })
+            }
+            Output::GetJobs {
+                serial,
+                replica,
+                ids,
+            } => {
+                let end = self.await_answer(index, SLOWEST_ANSWER, move |it, now, found| {
+                    it.handle_jobs_found(now, serial, found)
                 });
+                let ids = ids.ids.as_chunks().0.iter().copied().map(IntentId);
+                self.get_jobs((node, replica), ids.collect(), end);
             }
             Output::Offer(offered) => self.offer(node, self.gateways[index].offers.0, offered),
         }

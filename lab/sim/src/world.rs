@@ -21,7 +21,6 @@ use crate::oracle::Oracle;
 use crate::pool::{self, Prover};
 use crate::replica::{Mirror, Replica};
 use crate::rogue::Rogue;
-use crate::roster::Rosters;
 use crate::setting::{ACCOUNTS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::ACCOUNT_OF_DEVICE;
 
@@ -37,6 +36,8 @@ pub const STORM: Duration = Duration::from_secs(45);
 pub const SETTLE_WITHIN: Duration = Duration::from_secs(90);
 /// By then every stray message has arrived, and the rogue has used every witness.
 const QUIET: Duration = Duration::from_secs(25);
+/// An election, a replica's start, and the 5 s in which jobs move.
+pub const ADOPTED_AFTER_A_STORM: Duration = Duration::from_secs(15);
 const CLAIM_EVERY: Duration = Duration::from_secs(3);
 
 /// What a run that kept every promise went through.
@@ -74,7 +75,6 @@ pub struct World {
     pub dispatchers: Vec<Dispatcher>,
     pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
-    pub rosters: Rosters,
     pub rogue: Rogue,
     pub business: Option<Business>,
     pub crowd: Option<Crowd>,
@@ -116,8 +116,8 @@ fn weather_a_storm(mut world: World) -> Result<Summary> {
 }
 
 /// Only the first limp, with a fault that few seeds draw: a gateway's links are at their slowest.
-pub fn slow_gateway(seed: u64) -> Result<()> {
-    let mut net = Network::new(seed, false);
+pub fn slow_gateway(seed: u64, print_trace: bool) -> Result<()> {
+    let mut net = Network::new(seed, print_trace);
     let setting = Setting::draw(&mut net.rng, 0, &[])?;
     let mut world = World::new(net, setting)?;
     world.run_until(WARM_UP)?;
@@ -165,7 +165,6 @@ impl World {
                 .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
-            rosters: Rosters::default(),
             business: None,
             crowd: None,
             doors: BTreeMap::new(),
@@ -279,6 +278,9 @@ impl World {
                 ensure!(now < deadline, "P8, no progress: {late}");
             }
             if now >= next_claim {
+                if now >= healed + ADOPTED_AFTER_A_STORM {
+                    self.check_promises_are_run()?;
+                }
                 next_claim += CLAIM_EVERY;
                 // A watching wallet must find its notes by itself.
                 self.on_every_device(|it| _ = (!it.is_watching).then(|| it.wallet.claim()))?;

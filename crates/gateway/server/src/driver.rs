@@ -8,25 +8,25 @@ use tally_api::{Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
-    Config, Figures, Gate, Gateway, Output, Probed, Queue, Read, ReadId, ReadKind, Receipts,
-    RosterAnswer, Slice, StreamId, Verdicts, limits::TICK,
+    Config, Figures, Gate, Gateway, Output, Probed, Queue, Read, ReadId, ReadKind, Receipts, Slice,
+    StreamId, Verdicts, limits::TICK,
 };
 use tally_node::{NodeFolder, Tls, threads};
 use tally_pool_link::{Command, Event};
 use tally_proof::Verifier;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, watch},
-    task::{spawn_blocking, yield_now},
+    task::{JoinSet, spawn_blocking, yield_now},
     time::sleep_until,
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     door::{Calls, Wallet},
-    journal::Journal,
+    inherited::{Journal, call_rosters},
+    job_stores::JobStores,
     metrics::{Metrics, show_figures},
     mirrors::Mirrors,
-    peers::Peers,
     streams::{FeedAlarm, Streams},
 };
 
@@ -40,18 +40,14 @@ const CALLS_IN_A_TURN: usize = 1024;
 pub(crate) enum Input {
     Pool(Vec<Event>),
     Verdicts(Verdicts),
-    JournalWritten,
-    JournalFailed,
     Read(ReadId, ReplyBody),
     Probe(usize, Probed),
     Slice(StreamId, Box<Slice>, OwnedSemaphorePermit),
     FeedBytes(StreamId),
     Grant(StreamId, pb::Grant),
-    /// The gateways in node.toml.
-    Listed(Vec<pb::RosterEntry>),
-    Roster(RosterAnswer),
-    Pause(tokio::sync::oneshot::Sender<pb::OpenPromises>),
-    Bulletin(u32, pb::Bulletin, OwnedSemaphorePermit),
+    JobsStored(u64, bool),
+    JobsFound(u64, Option<pb::FoundJobs>),
+    OlderPromises(bool),
     StreamEnded(StreamId, Option<u32>),
 }
 
@@ -67,9 +63,9 @@ pub(crate) struct Driver {
     /// The table bounds it.
     pool: mpsc::UnboundedSender<Vec<Command>>,
     streams: Streams,
-    peers: Peers,
+    job_stores: JobStores,
+    _upgrade: JoinSet<()>,
     mirrors: Mirrors,
-    journal: Journal,
     tls: Tls,
     probes: Vec<Link>,
     /// By kind, then by replica.
@@ -88,9 +84,7 @@ impl Driver {
             keyring: folder.keyring().clone(),
             key: folder.signing_key()?,
             credential: folder.credential()?,
-            datagram_key: Some(folder.datagram_secret()?.public()),
-            has_gateway_list: !folder.config.gateways.is_empty(),
-            run: rand::random(),
+            run: rand::random_range(1..=u64::MAX),
             near_replicas: (folder.config.replicas.iter().enumerate())
                 .filter(|(_, address)| folder.config.zone_of(address) == folder.config.zone)
                 .map(|(index, _)| index)
@@ -99,15 +93,17 @@ impl Driver {
         };
         let mut machine = Gateway::new(Instant::now(), config);
         let journal = Journal::of(folder);
-        for (number, segment) in journal.read()? {
-            machine.recover(number, segment);
-        }
+        machine.inherit(journal.read()?);
+        machine.handle_older_promises(true);
         let (figures, watched) = watch::channel(machine.figures(Instant::now()));
         let (inbox, inputs) = mpsc::unbounded_channel();
         let links = || folder.tls.replica_links(&folder.replica_places());
         let pool_inbox = inbox.clone();
         let streams = Streams::new(folder, inbox.clone())?;
-        let peers = Peers::new(folder, &inbox, &watched)?;
+        let job_stores = JobStores::new(folder, inbox.clone())?;
+        let mut upgrade = JoinSet::new();
+        upgrade.spawn(journal.empty_when_done(watched.clone()));
+        upgrade.spawn(call_rosters(folder, watched.clone(), inbox.clone())?);
         let home = threads::home();
         let _links_at_home = home.enter();
         let link = PoolLink::spawn(folder, move |events| {
@@ -126,9 +122,9 @@ impl Driver {
             verifier: Arc::new(Verifier::new(folder.genesis().clone())),
             pool,
             streams,
-            peers,
+            job_stores,
+            _upgrade: upgrade,
             mirrors: Mirrors::new(folder),
-            journal,
             tls: folder.tls.clone(),
             probes: links()?,
             reads: [links()?, links()?, links()?],
@@ -146,10 +142,6 @@ impl Driver {
 
     pub fn feed_alarm(&self) -> FeedAlarm {
         self.streams.alarm.clone()
-    }
-
-    pub fn inbox(&self) -> Inbox {
-        self.inbox.clone()
     }
 
     pub async fn run(
@@ -227,15 +219,12 @@ impl Driver {
         match input {
             Input::Pool(events) => machine.handle_pool(now, events),
             Input::Verdicts(verdicts) => machine.handle_verdicts(now, verdicts),
-            Input::JournalWritten => machine.handle_journal_written(now),
-            Input::JournalFailed => machine.handle_journal_failed(now),
             Input::Read(id, reply) => machine.handle_read(now, id, reply),
             Input::Probe(replica, probed) => machine.handle_probe(now, replica, probed),
             Input::Slice(stream, slice, _room) => {
                 let Some(block) = slice.block() else {
                     return machine.handle_slice(now, stream, *slice);
                 };
-                self.peers.block_came(now, block.header().clock_ms);
                 (block.revoked().iter()).for_each(|key| self.tls.refuse_key(*key));
                 machine.handle_slice(now, stream, *slice);
                 self.flush();
@@ -248,22 +237,10 @@ impl Driver {
                 self.streams.copies.send_to(grant.copy_to);
                 machine.handle_grant(now, stream, &grant);
             }
-            Input::Pause(reply) => _ = reply.send(machine.pause_promises(now)),
-            Input::Listed(entries) => self.meet(now, &entries),
-            Input::Roster(answer) => {
-                self.meet(now, &answer.roster.entries);
-                self.machine.handle_roster(now, &answer);
-            }
-            Input::Bulletin(from, bulletin, _room) => machine.handle_bulletin(now, from, bulletin),
+            Input::JobsStored(serial, is_stored) => machine.handle_jobs_stored(serial, is_stored),
+            Input::JobsFound(serial, found) => machine.handle_jobs_found(now, serial, found),
+            Input::OlderPromises(may_have_some) => machine.handle_older_promises(may_have_some),
             Input::StreamEnded(stream, leader) => machine.handle_stream_ended(now, stream, leader),
-        }
-    }
-
-    fn meet(&mut self, now: Instant, entries: &[pb::RosterEntry]) {
-        for entry in entries {
-            if let Some(shares_zone) = self.peers.meet(entry) {
-                self.machine.meet(now, entry.gateway, shares_zone);
-            }
         }
     }
 
@@ -271,10 +248,6 @@ impl Driver {
         let now = Instant::now();
         while let Some(output) = self.machine.poll_output(now) {
             self.carry_out(now, output);
-        }
-        if let Some(write) = self.machine.poll_journal(now) {
-            let (written, inbox) = (self.journal.clone().write(write), self.inbox.clone());
-            threads::others().spawn(written.map(move |input| _ = inbox.send(input)));
         }
         Responder::reply_all(self.replies.drain(..));
     }
@@ -339,8 +312,20 @@ impl Driver {
             } => self.streams.watch(stream, replica, opening),
             Output::Interest(interest) => self.streams.tell(interest),
             Output::OpenOffers { stream, replica } => self.streams.open_offers(stream, replica),
-            Output::Bulletin(peer, bulletin) => self.peers.send(peer, bulletin),
             Output::Offer(offered) => self.streams.offer(offered),
+            Output::PutJobs {
+                serial,
+                replicas,
+                bundle,
+            } => {
+                (replicas.into_iter())
+                    .for_each(|it| self.job_stores.put(serial, it, bundle.clone()));
+            }
+            Output::GetJobs {
+                serial,
+                replica,
+                ids,
+            } => self.job_stores.get(serial, replica, ids),
         }
     }
 }

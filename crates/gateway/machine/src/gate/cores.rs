@@ -101,7 +101,12 @@ impl Cores {
         let wait = waits.max().unwrap_or_default();
         let grew = wait.as_secs_f64() - std::mem::replace(&mut self.wait, wait).as_secs_f64();
         // Only payments are worth a queue. What can wait must not keep one up, and so slow them.
-        let long_wait = LONG_WAIT / if is_closed && !load.sheds_payments { 3 } else { 1 };
+        let long_wait = LONG_WAIT
+            / if is_closed && !load.sheds_payments {
+                3
+            } else {
+                1
+            };
         let long_wait = long_wait.max(PROVED_QUEUE.mul_f64(load.proved_share.powi(2)));
         (self.long_ticks, self.short_ticks) = match wait > long_wait {
             true => (self.long_ticks + 1, 0),

@@ -9,17 +9,16 @@ use std::time::{Duration, Instant};
 use tally_api::{Answer, Cause, Refusal, ReplyBody, Response, pb};
 use tally_pool_link::Event;
 use tally_proof::Batcher;
-use tally_protocol::{AccountId, Intent, Keyring, PublicKey, SealingKey};
+use tally_protocol::{AccountId, Intent, Keyring, PublicKey, Run};
 
 use self::intake::Intake;
 use crate::{
-    Caller, Client, Config, Figures, JournalWrite, Output, ReadId, ReadKind, RosterAnswer,
-    StreamId, Unfit, Verdicts,
+    Caller, Client, Config, Figures, Output, ReadId, ReadKind, StreamId, Unfit, Verdicts,
     accounts::key_of,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
-    jobs::{Blocks, Jobs},
+    jobs::{Blocks, Jobs, RESERVING_RELEASE},
     limits::{LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
     listeners::Listeners,
     offers::Offers,
@@ -33,13 +32,11 @@ use crate::{
 const ITSELF: Client = Client::Connection(u64::MAX);
 
 pub struct Gateway<C> {
-    index: u32,
     keyring: Keyring,
     /// The answer to `GetGenesis`, encoded once.
     genesis_reply: ReplyBody,
     key: PublicKey,
-    datagram_key: Option<SealingKey>,
-    has_gateway_list: bool,
+    run: Run,
     batcher: Batcher,
     /// Absent until the first block. Without it no job moves.
     chain: Option<Chain>,
@@ -54,7 +51,6 @@ pub struct Gateway<C> {
     fitness: Fitness,
     out: Outbox<C>,
     next_tick: Instant,
-    next_take_up: Option<Instant>,
 }
 
 impl<C: Caller> Gateway<C> {
@@ -65,28 +61,24 @@ impl<C: Caller> Gateway<C> {
             keyring,
             key,
             credential,
-            datagram_key,
-            has_gateway_list,
             near_replicas,
+            run,
             ..
         } = config;
         let answer = Answer::Genesis(keyring.clone());
         Self {
-            index,
             genesis_reply: Response::new(0, answer).into(),
             key: credential.key,
-            datagram_key,
-            has_gateway_list,
+            run,
             batcher: Batcher::new(&keyring, key, credential),
             chain: None,
             restored_ms: 0,
             is_asking_for_paths: false,
             replicas: Replicas::new(now, keyring.keys().index_limit(), near_replicas),
-            feed: Feed::new(now, index),
+            feed: Feed::new(now, index, run),
             offers: Offers::new(now),
             intake: Intake::new(),
             jobs,
-            next_take_up: None,
             listeners: Listeners::default(),
             fitness: Fitness::default(),
             out: Outbox::new(now),
@@ -183,47 +175,42 @@ impl<C: Caller> Gateway<C> {
                 self.jobs.admission.keeps_its_rate() && self.feed_lag().is_zero();
             let others = others.filter(|_| !(self.is_full(now) && carries_its_load));
             (self.fitness).hear_of_others(now, others, self.own_delay());
+            (self.fitness)
+                .hear_of_pool(now, (grant.gateways > 1).then_some(grant.others_reach_pool));
+            self.jobs.orders.set_credit(grant.promise_credit);
+            if self.fitness.unfit().is_none() && self.fitness.can_finish_jobs(now) {
+                self.jobs.adopt(now, grant);
+            }
         }
     }
 
-    /// Tells of another gateway of the network, by its index.
-    pub fn meet(&mut self, now: Instant, peer: u32, shares_zone: bool) {
-        self.jobs.peers.meet(now, peer, shares_zone);
+    /// A replica has stored a bundle of jobs, or has not in time.
+    pub fn handle_jobs_stored(&mut self, serial: u64, is_stored: bool) {
+        self.jobs.orders.answered(serial, is_stored);
     }
 
-    pub fn handle_roster(&mut self, now: Instant, answer: &RosterAnswer) {
-        (self.jobs.peers).hear_roster(now, answer, &self.keyring);
-    }
-
-    pub fn handle_bulletin(&mut self, now: Instant, from: u32, bulletin: pb::Bulletin) {
+    /// `found` is absent if the replica has not answered in time.
+    pub fn handle_jobs_found(&mut self, now: Instant, serial: u64, found: Option<pb::FoundJobs>) {
         self.out.now = now;
-        self.out.lost_races.hear(now, &bulletin);
-        (self.jobs).hear_peer(self.chain.as_ref(), &mut self.out, from, bulletin);
+        if let Some(chain) = &self.chain {
+            self.jobs.fetched(chain, &mut self.out, serial, found);
+            self.jobs.advance(chain, &mut self.out);
+        }
     }
 
-    /// Before any other input, give it each segment of the journal, in the order of their numbers.
-    pub fn recover(&mut self, number: u64, segment: pb::JournalSegment) {
-        self.jobs.recover(number, segment);
+    /// Before any other input, give it the journal that release 0.6.0 has left, oldest segment first.
+    pub fn inherit(&mut self, journal: Vec<pb::JournalSegment>) {
+        self.jobs.inherited.segments = journal;
     }
 
-    /// Call it once [`Self::poll_output`] is empty, and answer with [`Self::handle_journal_written`]
-    /// or [`Self::handle_journal_failed`].
-    pub fn poll_journal(&mut self, now: Instant) -> Option<JournalWrite> {
-        self.jobs.poll_journal(self.chain.as_ref()?, now)
-    }
-
-    pub fn handle_journal_written(&mut self, now: Instant) {
-        self.out.now = now;
-        (self.jobs).journal_written(self.chain.as_ref(), &mut self.out);
+    /// Whether another gateway may have promises of release 0.6.0 to keep.
+    pub fn handle_older_promises(&mut self, may_have_some: bool) {
+        self.jobs.inherited.others_have_some = may_have_some;
     }
 
     /// Part of a slice has arrived.
     pub fn handle_feed_bytes(&mut self, now: Instant, stream: StreamId) {
         self.feed.bytes_came(now, stream);
-    }
-
-    pub fn handle_journal_failed(&mut self, now: Instant) {
-        self.jobs.journal_failed(now);
     }
 
     /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
@@ -234,12 +221,11 @@ impl<C: Caller> Gateway<C> {
         self.steer();
     }
 
-    /// Sends new calls elsewhere. Jobs go on, and [`Figures::holds_last_copies`] says when to stay.
+    /// Sends new calls elsewhere. Jobs go on, and other gateways adopt the accepted ones.
     pub fn drain(&mut self, now: Instant) {
         self.out.now = now;
-        self.fitness.drain(now);
+        self.fitness.drain();
         self.judge();
-        self.jobs.peers.stand(now, self.fitness.standing(now));
     }
 
     /// When to call [`Self::handle_timeout`], if no other input comes first.
@@ -249,8 +235,10 @@ impl<C: Caller> Gateway<C> {
             self.jobs.next_verification(),
             self.offers.next_opening(),
             (self.offers.more_spare_at(self.out.now)).filter(|_| self.jobs.holds_large()),
-            self.next_take_up,
             self.out.watches.next_interest(),
+            (self.jobs.orders)
+                .next_bundle(self.out.now, self.out.lost_races.has_untold())
+                .filter(|_| self.chain.is_some()),
         ];
         others
             .into_iter()
@@ -268,13 +256,8 @@ impl<C: Caller> Gateway<C> {
         if self.offers.next_opening().is_some_and(|at| at <= now) {
             self.offers.steer(&self.replicas, &mut self.out);
         }
-        let is_tick = now >= self.next_tick;
-        if is_tick {
+        if now >= self.next_tick {
             self.tick(now);
-        }
-        if is_tick || self.next_take_up.is_some_and(|at| at <= now) {
-            self.next_take_up = self.jobs.stand_in(self.chain.as_ref(), &mut self.out);
-            self.advance();
         }
     }
 
@@ -286,17 +269,11 @@ impl<C: Caller> Gateway<C> {
         let is_busy = self.jobs.has_any()
             || self.out.reads.len() > 0
             || self.fitness.unfit().is_some()
-            || !self.jobs.peers.are_all_heard()
+            || !self.fitness.reaches_most_dispatchers()
             || (self.chain.as_ref()).is_none_or(|it| now > next_block(it) + TICK / 2);
         self.replicas.set_busy(now, is_busy);
         if let Some(chain) = &mut self.chain {
             chain.compare(now, &self.replicas);
-        }
-        let ledger = (self.replicas).sounding(self.chain.as_ref().map_or(0, Chain::height));
-        if self.jobs.peers.take_attendance(now, ledger)
-            && let Some(chain) = &self.chain
-        {
-            self.jobs.end_unpromised(chain, &mut self.out);
         }
         self.judge();
         if self.fitness.unfit() == Some(Unfit::Slow) {
@@ -307,19 +284,12 @@ impl<C: Caller> Gateway<C> {
         self.sort_waiting_calls();
         self.tick_gate(now);
         self.out.tick();
-        (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
-        self.jobs.peers.stand(now, self.fitness.standing(now));
-        (self.jobs.peers).tick(now, &self.keyring.network(), |account, time| {
-            self.out.watches.accounts.keep(now, *account, time);
-            self.chain.as_ref()?.accounts.get(account)
-        });
+        self.fitness.compare_pools(now);
         self.out.reads.take_back(now);
         self.end_waiting_reads(now);
         if let Some(chain) = &self.chain {
             let blocks = self.blocks(now, chain);
-            let reach = self
-                .fitness
-                .pool_reach(now, self.jobs.peers.are_all_heard());
+            let reach = self.fitness.pool_reach(now);
             self.jobs.set_pool_reach(chain, &mut self.out, reach);
             self.jobs.tick(chain, &mut self.out, blocks);
             self.jobs.advance(chain, &mut self.out);
@@ -334,7 +304,9 @@ impl<C: Caller> Gateway<C> {
             || now > chain.tip_came + LONG_OUTAGE;
         if now <= chain.quiet_after(&self.keyring) {
             Blocks::Coming
-        } else if looks_cut_off && !self.jobs.peers.are_all_heard() {
+        } else if self.fitness.reaches_most_dispatchers() {
+            Blocks::Outage
+        } else if looks_cut_off {
             Blocks::MaybeCutOff
         } else {
             Blocks::Stopped
@@ -344,7 +316,8 @@ impl<C: Caller> Gateway<C> {
     fn end_waiting_reads(&mut self, now: Instant) {
         let unfit = (self.fitness.sends_away(now, u8::MAX))
             .filter(|it| it.affects_reads() && *it != Unfit::Draining);
-        let may_be_cut_off = self.replicas.usable().is_empty() && !self.jobs.peers.are_all_heard();
+        let may_be_cut_off =
+            self.replicas.usable().is_empty() && !self.fitness.reaches_most_dispatchers();
         let too_old = |cause| Refusal::new(cause, "no replica has answered in time");
         let (age, refusal) = match unfit {
             Some(unfit) => (Duration::ZERO, unfit.refusal()),
@@ -374,6 +347,10 @@ impl<C: Caller> Gateway<C> {
         if let Some(interest) = self.out.watches.poll(now) {
             return Some(Output::Interest(interest));
         }
+        if let Some(chain) = &self.chain {
+            self.jobs.fetch(chain, &mut self.out, &self.replicas);
+            (self.jobs.orders).send_bundle(chain, &mut self.out, &self.keyring);
+        }
         if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
             && let room = [room, self.offers.spare_room(now)]
             && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)
@@ -384,13 +361,10 @@ impl<C: Caller> Gateway<C> {
         // No other gateway should send its wallets to one that has no room.
         let has_room = self.fitness.unfit().is_none() && !self.is_full(now);
         let delay = has_room.then(|| self.own_delay());
-        if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
-            return Some(Output::Offer(offered));
-        }
-        self.jobs.send_copies(self.chain.as_ref(), now);
-        if let Some((peer, mut bulletin)) = self.jobs.peers.poll(now) {
-            self.out.lost_races.tell(peer, &mut bulletin);
-            return Some(Output::Bulletin(peer, bulletin));
+        let has_orders = self.jobs.orders.has_any();
+        if let Some(offered) = (self.offers).poll(now, self.fitness.pool_wait(), delay, has_orders)
+        {
+            return Some(Output::Offer(self.with_orders(now, offered)));
         }
         if !self.out.commands.is_empty() {
             return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
@@ -409,10 +383,23 @@ impl<C: Caller> Gateway<C> {
         .or_else(|| self.out.outputs.pop_front())
     }
 
-    /// Whether the intent is under way here, or is kept for another gateway.
+    fn with_orders(&mut self, now: Instant, offered: pb::Offered) -> pb::Offered {
+        let orders = Some(self.jobs.orders.take()).filter(|it| !it.is_empty());
+        let signed = orders.map(|it| self.batcher.sign_orders(self.run, &it));
+        pb::Offered {
+            run: self.run,
+            cannot_finish: !self.fitness.can_finish_jobs(now),
+            orders: signed
+                .map(|it| it.expect("they were counted"))
+                .unwrap_or_default(),
+            ..offered
+        }
+    }
+
+    /// Whether the intent is under way here.
     pub fn keeps(&self, intent: &Intent) -> bool {
         let intent = Placed::from(intent.clone());
-        self.jobs.holding(&intent).is_some() || self.jobs.peers.keep(&intent)
+        self.jobs.holding(&intent).is_some()
     }
 
     /// The account's nonce at the tip, while it is watched.
@@ -436,6 +423,8 @@ impl<C: Caller> Gateway<C> {
             stuck_for: self.fitness.stuck_for(now, &self.signs()),
             trouble: self.fitness.trouble(now, &self.signs()),
             obstacle: self.jobs.lasting_obstacle(self.chain.as_ref(), now),
+            is_upgraded: (self.chain.as_ref())
+                .is_some_and(|it| it.requirements.least_release >= RESERVING_RELEASE),
             listeners: self.listeners.len(),
             reads: self.out.reads.len(),
             accounts: self.out.watches.accounts.len(),
@@ -448,13 +437,13 @@ impl<C: Caller> Gateway<C> {
             shared_delay: self.shared_delay(now),
             is_shedding: self.intake.gate.sheds_jobs(now),
             calls: self.intake.gate.totals(),
-            ..self.jobs.figures(now)
+            ..self.jobs.figures()
         }
     }
 
     fn shared_delay(&self, now: Instant) -> Duration {
         let ledgers = self.chain.as_ref().map(|it| match self.blocks(now, it) {
-            Blocks::Stopped => now - it.tip_came,
+            Blocks::Stopped | Blocks::Outage => now - it.tip_came,
             Blocks::Coming | Blocks::MaybeCutOff => it.extra_wait(&self.keyring),
         });
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
@@ -475,7 +464,6 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn signs(&self) -> Signs {
-        let peers = &self.jobs.peers;
         Signs {
             tip: self
                 .chain
@@ -488,11 +476,7 @@ impl<C: Caller> Gateway<C> {
                 Some(chain) => chain.quiet_after(&self.keyring) - chain.tip_came,
                 None => self.keyring.reclaim_block() + SILENCE,
             },
-            lost_its_peers: (self.chain.as_ref())
-                .is_some_and(|it| peers.most_were_lost_at(it.tip_came)),
-            hears_all_peers: peers.are_all_heard(),
-            is_out_of_touch: peers.touch.is_lost(),
-            peers_height: peers.highest(),
+            tip_came: self.chain.as_ref().map(|it| it.tip_came),
             delay: self.own_delay(),
             stuck_since: self.offers.stuck_since(),
             log_answers: self.offers.is_answered(self.out.now),

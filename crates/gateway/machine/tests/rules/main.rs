@@ -1,15 +1,15 @@
 //! The gateway's rules, in virtual time, against a small model of the ledger and the pool.
 
-mod absences;
 mod bounds;
 mod chains;
 mod chaos;
 mod crowding;
 mod disks;
-mod evidence;
 mod expiries;
 mod gate;
 mod health;
+mod inherited;
+mod keeping;
 mod links;
 mod listening;
 mod lost_races;
@@ -22,11 +22,9 @@ mod payrolls;
 mod quotes;
 mod reads;
 mod regions;
+mod reserving;
 mod rivals;
-mod sent_chains;
 mod setbacks;
-mod standby;
-mod stops;
 mod strangers;
 mod watches;
 mod world;

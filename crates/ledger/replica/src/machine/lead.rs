@@ -3,13 +3,18 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use tally_api::pb::LastBlock;
+use tally_api::{Refusal, pb::BlockAge};
 use tally_consensus::Position;
+use tally_ledger::View;
+use tally_node::Peer;
 use tally_protocol::{Change, Directive, Entry, Header, LIFETIME_BLOCKS};
 use tally_timing::RESTART;
 
 use super::{Offer, Output, Replica};
-use crate::rules::{Closer, LOOK_EVERY, NoCredit, Outage, Sequencer, StreamId, Timeline};
+use crate::rules::{
+    Closer, LOOK_EVERY, MAX_UNPROVED_BLOCKS, NoCredit, Outage, Promising, Sequencer, Standing,
+    StreamId, Timeline,
+};
 
 /// The last term that this replica was elected in. It may lose the lead and regain it in that term.
 #[derive(Default)]
@@ -17,6 +22,8 @@ pub struct Lead {
     term: u64,
     elected_at: Duration,
     pub sequencer: Option<Sequencer>,
+    /// Made with the sequencer.
+    pub promising: Promising,
     /// Of the last sequencer that was stopped, whose closes may yet commit.
     stopped: Option<Closer>,
     /// The entries that the sequencer has taken and the log has not delivered, in the log's order.
@@ -30,7 +37,7 @@ pub struct Lead {
     resume_at: Duration,
     /// The chain clock has to leap, and some server may not know what a leap is.
     pub awaits_upgrade: bool,
-    /// It has to leap, unless a gateway that is yet to call has measured the outage.
+    /// It has to leap, unless a node that is yet to call has measured the outage.
     pub awaits_gateways: bool,
 }
 
@@ -112,9 +119,23 @@ impl Replica {
         }
     }
 
-    /// A gateway has called the roster, and says how old its newest block is.
-    pub fn handle_call(&mut self, now: Duration, gateway: u32, block: Option<LastBlock>) {
-        self.health.callers.handle_call(now, gateway, block);
+    /// A gateway, dispatcher or mirror says how old its newest block is.
+    pub fn handle_call(&mut self, now: Duration, caller: Peer, block: Option<BlockAge>) {
+        self.health.callers.handle_call(now, caller, block);
+    }
+
+    /// Gives no promise credit for a while, and returns how many reservations stand or may yet be granted.
+    pub fn pause_promises(&mut self, now: Duration) -> Result<usize, Refusal> {
+        match self.lead.sequencer {
+            Some(_) => Ok(self.lead.promising.pause(now, &self.standing)),
+            None => Err(self.not_leader()),
+        }
+    }
+
+    /// The ledger has come as far as `view`.
+    pub(super) fn follow_reservations(&mut self, now: Duration, view: &View) {
+        self.standing = Standing::of(view);
+        self.lead.promising.handle_applied(now, view.height());
     }
 
     /// The log's next entry, if this replica has checked it as leader.
@@ -161,19 +182,22 @@ impl Replica {
         if must_leap {
             tracing::warn!("no replica could measure the outage, so the chain clock leaps");
         }
-        let gateways = self.health.callers.expected.len();
+        let gateways = self.health.callers.expected_gateways();
         self.lead.sequencer = Closer::new(now, &self.timeline, outage)
             .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways));
+        self.lead.promising = Promising::new(now, self.timeline.height());
     }
 
-    /// Whether a gateway that has not called yet may have accepted payments, and measure the outage.
+    /// Whether a node that has not called yet may measure the outage, and so spare the payments under way.
     fn may_spare_payments(&self, now: Duration) -> bool {
         // A resume leaps in any case. Otherwise the operator's order counts once the alarm says so.
         let is_waived = self.has_operators_order
             && (self.health.permit.hold.is_some() || self.lead.is_overdue(now));
-        // No gateway promises in a ledger's first blocks.
-        self.health.callers.are_awaited(now, &self.health.clocks)
-            && self.timeline.height() > LIFETIME_BLOCKS
+        // Gateways of release 0.6.0 keep promises of their own.
+        let has_promises = self.standing.count > 0 || !self.standing.are_allowed;
+        // In a ledger's first blocks no gateway may have been started yet.
+        (self.health.callers).are_awaited(now, &self.health.clocks, has_promises)
+            && (self.timeline.height() > LIFETIME_BLOCKS || self.standing.count > 0)
             && !is_waived
     }
 
@@ -192,11 +216,15 @@ impl Replica {
         };
         let agreed_ms = || (self.health.clocks).agreed_ms(now, date_ms, self.timeline.date_ms());
         if let Some(entries) = sequencer.poll_group(now, agreed_ms) {
-            let term = self.lead.term;
+            let (term, closed) = (self.lead.term, sequencer.closed_height());
+            let entries = [self.lead.promising.take_waiting(closed), entries].concat();
             self.lead.unanswered += 1;
             self.outputs.push_back(Output::Propose { term, entries });
         }
+        let unproved = (sequencer.closed_height()).saturating_sub(self.health.permit.proved);
+        let is_behind = unproved >= MAX_UNPROVED_BLOCKS as u64;
         while let Some((stream, mut grant)) = sequencer.poll_grant(now) {
+            (self.lead.promising).complete(now, (stream, &mut grant), &self.standing, is_behind);
             if self.copying.is_on(now) {
                 grant.copy_to = self.members.without(self.index).bits();
             }

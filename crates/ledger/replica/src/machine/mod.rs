@@ -21,7 +21,7 @@ use bytes::Bytes;
 use tally_api::{Refusal, pb::Grant};
 use tally_consensus::{ReplicaSet, Status};
 use tally_ledger::View;
-use tally_protocol::{FIRST_VERSION, Keyring};
+use tally_protocol::{Entry, FIRST_VERSION, Keyring};
 
 pub(crate) use self::blocks::adopt_charter_of;
 use self::{attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams};
@@ -32,7 +32,7 @@ pub use self::{
     permit::Permit,
     streams::{Offer, Sender},
 };
-use crate::rules::{Copying, StreamId, Timeline};
+use crate::rules::{Copying, Standing, StreamId, Timeline};
 
 /// What the machine asks of its owner, in order.
 pub enum Output {
@@ -54,6 +54,8 @@ pub enum Output {
         leader: u32,
     },
     EndStream(StreamId, Refusal),
+    /// The open block's entries so far, for [`tally_ledger::Ledger::prepare`]. It may be ignored.
+    Prepare(Vec<Entry>),
     /// Answer with [`Replica::handle_signed`] and then [`Replica::handle_applied`], in order.
     Apply(ClosedBlock),
     /// Give the second to the feeds, archive the first, and answer with [`Replica::handle_published`],
@@ -98,10 +100,12 @@ pub struct Replica {
     may_leap: bool,
     /// The operator has given an order since this process started.
     has_operators_order: bool,
+    standing: Standing,
     streams: Streams,
     lead: Lead,
     copying: Copying,
     intake: Intake,
+    least_step: usize,
     attesting: Attesting,
     health: Health,
     outputs: VecDeque<Output>,
@@ -122,10 +126,12 @@ impl Replica {
             timeline: timeline(now, tip),
             may_leap: false,
             has_operators_order: false,
+            standing: Standing::of(tip),
             streams: Streams::default(),
             lead: Lead::default(),
             copying: Copying::new(now),
             intake: Intake::new(height),
+            least_step: intake::LEAST_STEP,
             attesting: Attesting::new(keyring.majority(), height),
             health: Health::new(now, index, height),
             outputs: VecDeque::new(),
@@ -139,6 +145,11 @@ impl Replica {
     /// Gateways are asked to copy their batches to the followers while blocks bring this much.
     pub fn copy_from(&mut self, bytes_per_second: u64) {
         self.copying.from_bytes_per_second = bytes_per_second;
+    }
+
+    /// For a simulation, whose blocks are small: an open block is judged from this many transactions on.
+    pub fn prepare_from(&mut self, transactions: usize) {
+        self.least_step = transactions.max(1);
     }
 
     /// The log says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
@@ -157,6 +168,7 @@ impl Replica {
     pub fn handle_installed(&mut self, now: Duration, view: &View) {
         self.timeline = timeline(now, view);
         self.follow_register(view);
+        self.follow_reservations(now, view);
         self.follow_members(now, view);
         self.intake = Intake::new(view.height());
         self.attesting
@@ -165,7 +177,7 @@ impl Replica {
 
     fn follow_register(&mut self, view: &View) {
         self.may_leap |= view.register().rulebook().is_some();
-        self.health.callers.expected = view.register().gateways();
+        self.health.callers.expect(view.register());
     }
 
     /// `date_ms` is this machine's date, in ms since 1970.
