@@ -22,7 +22,8 @@ class Fleet:
     """Machine 0 is the operator's. It makes the network, and merges the records."""
 
     machines: list[Machine]
-    workload: Path
+    # Without one, the load is that of `tally bench-ledger`.
+    workload: Path | None
     accounts: int
     idle_accounts: int
     options: list[str]
@@ -39,7 +40,7 @@ class Fleet:
         machines = [Machine(index, hosts[index], *place) for index, place in enumerate(places)]
         return Fleet(
             machines,
-            workload=(path.parent / file["workload"]).resolve(),
+            workload=(path.parent / file["workload"]).resolve() if "workload" in file else None,
             accounts=file["accounts"],
             idle_accounts=file.get("idle_accounts", 0),
             options=file.get("options", []),
