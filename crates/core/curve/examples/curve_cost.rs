@@ -74,10 +74,14 @@ fn main() {
     time("Ed25519, zebra", 1, || {
         VerificationKey::try_from(all[0].key)?.verify(&all[0].signature.into(), &all[0].message)
     });
-    for count in [8, 64, 512] {
+    for count in [8, 24, 32, 64, 512] {
         let (all, points) = (&all[..count], vec![all[0].key; count]);
         time("X25519, lanes", count, || agree_each(&secret, &points));
         time("Ed25519, lanes", count, || verify_each(all));
+        let by_one_key = vec![all[0]; count];
+        time("Ed25519, lanes, one key", count, || {
+            verify_each(&by_one_key)
+        });
         time("Ed25519, zebra's batch", count, || {
             let mut batch = batch::Verifier::new();
             for it in all {

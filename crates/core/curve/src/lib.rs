@@ -27,7 +27,7 @@ pub fn agree_each(secret: &[u8; 32], points: &[[u8; 32]]) -> Option<Vec<[u8; 32]
     None
 }
 
-/// Whether each signature holds by the rules of ZIP 215.
+/// Whether each signature holds by the rules of ZIP 215. Many cost least if all of them do.
 pub fn verify_each(all: &[Signed]) -> Option<Vec<bool>> {
     #[cfg(target_arch = "x86_64")]
     if all.len() > 2 {

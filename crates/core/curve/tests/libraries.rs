@@ -61,7 +61,29 @@ fn compare(all: &[Signed]) -> usize {
         let wrong = (0..all.len()).find(|&it| verdicts[it] != expected[it]);
         assert!(wrong.is_none(), "{:?}", wrong.map(|it| all[it]));
     }
+    // Among signatures that hold, each of the others is judged by their sum too.
+    let judged = || all.iter().copied().zip(&expected);
+    let mut sum = Vec::from_iter(judged().filter(|it| *it.1).map(|it| it.0));
+    assert!(verify_each(&sum).is_none_or(|it| !it.contains(&false)));
+    sum = Vec::from_iter((0..32).map(honest));
+    for (place, (bad, _)) in judged().filter(|it| !it.1).enumerate().take(1500) {
+        let good = std::mem::replace(&mut sum[place % 32], bad);
+        assert!(
+            verify_each(&sum).is_none_or(|it| !it[place % 32]),
+            "{bad:?}"
+        );
+        sum[place % 32] = good;
+    }
     expected.into_iter().filter(|&it| it).count()
+}
+
+fn honest(seed: u8) -> Signed {
+    let (key, message) = (SigningKey::from([seed; 32]), [seed; 32]);
+    Signed {
+        key: VerificationKey::from(&key).into(),
+        message,
+        signature: key.sign(&message).into(),
+    }
 }
 
 fn signed(key: [u8; 32], message: [u8; 32], r: [u8; 32], s: [u8; 32]) -> Signed {

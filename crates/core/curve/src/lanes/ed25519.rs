@@ -3,6 +3,7 @@
 
 use std::{
     arch::x86_64::{__m512i, _mm512_abs_epi64, _mm512_cmpeq_epi64_mask, _mm512_cmplt_epi64_mask},
+    collections::BTreeMap,
     sync::OnceLock,
 };
 
@@ -34,6 +35,8 @@ const ROOT_OF_MINUS_ONE: Element = Element::constant([
 ]);
 /// A scalar has this many digits, each from -8 to 8 and worth 16 of the one before.
 const DIGITS: usize = 64;
+/// A signature's weight in a sum is below 2^126, which so many digits hold with no carry.
+const WEIGHT_DIGITS: usize = 32;
 
 #[target_feature(enable = "avx512ifma")]
 pub fn verify(all: &[Signed; LANES]) -> [bool; LANES] {
@@ -44,11 +47,7 @@ pub fn verify(all: &[Signed; LANES]) -> [bool; LANES] {
     });
     let halves = all.map(|it| cast::<_, [[u8; 32]; 2]>(it.signature));
     let s = halves.map(|[_, s]| Scalar::from_canonical_bytes(s).into_option());
-    let k = all.map(|it| {
-        let hash = Sha512::new().chain_update(&it.signature[..32]);
-        let hash = hash.chain_update(it.key).chain_update(it.message);
-        Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
-    });
+    let k = all.each_ref().map(challenge);
     let [(a, a_exists), (r, r_exists)] = decompress([all.map(|it| it.key), halves.map(|it| it[0])]);
     let (s_digits, k_digits) = (digits(s.map(Option::unwrap_or_default)), digits(k));
     let minus_a = Multiples::of(a.negated());
@@ -65,6 +64,67 @@ pub fn verify(all: &[Signed; LANES]) -> [bool; LANES] {
     let rest = sum.plus(&r.negated().addend()).doubled(3);
     let holds = a_exists & r_exists & rest.x.carry().is_zero();
     std::array::from_fn(|lane| holds >> lane & 1 == 1 && s[lane].is_some())
+}
+
+/// Checks the sum of their equations, each with a random weight. They then share their doublings, and
+/// signatures by one key share its term. A forgery passes once in 2^126 tries.
+#[target_feature(enable = "avx512ifma")]
+pub fn hold_together(all: &[Signed]) -> bool {
+    let (mut nonces, mut keys) = (Vec::with_capacity(all.len()), BTreeMap::<_, Scalar>::new());
+    let mut of_base = Scalar::ZERO;
+    for it in all {
+        let [r, s]: [[u8; 32]; 2] = cast(it.signature);
+        let Some(s) = Scalar::from_canonical_bytes(s).into_option() else {
+            return false;
+        };
+        let weight = Scalar::from(rand::random::<u128>() >> 2);
+        nonces.push((r, weight));
+        *keys.entry(it.key).or_default() += weight * challenge(it);
+        of_base -= weight * s;
+    }
+    let base = (ED25519_BASEPOINT_COMPRESSED.0, of_base);
+    let keys = Vec::from_iter(keys.into_iter().chain([base]));
+    let mut by_place = vec![Point::NEUTRAL; DIGITS];
+    if !add_terms(&mut by_place[..WEIGHT_DIGITS], &nonces) || !add_terms(&mut by_place, &keys) {
+        return false;
+    }
+    let mut sum = Point::NEUTRAL;
+    for place in by_place.iter().rev() {
+        sum = sum.doubled(4).plus(&place.addend());
+    }
+    for by in [4, 2, 1] {
+        sum = sum.plus(&sum.rotated(by).addend());
+    }
+    sum.doubled(3).x.carry().is_zero() == Mask::MAX
+}
+
+/// Adds each point, times each digit of its scalar, to that place's sum in some lane. False if some
+/// bytes name no point.
+#[target_feature(enable = "avx512ifma")]
+fn add_terms(by_place: &mut [Point], terms: &[([u8; 32], Scalar)]) -> bool {
+    let nothing = (ED25519_BASEPOINT_COMPRESSED.0, Scalar::ZERO);
+    for terms in terms.chunks(2 * LANES) {
+        let groups: [[_; LANES]; 2] = [0, LANES]
+            .map(|first| std::array::from_fn(|lane| *terms.get(first + lane).unwrap_or(&nothing)));
+        let points = decompress(groups.map(|group| group.map(|it| it.0)));
+        let used = terms.len().div_ceil(LANES);
+        for ((point, exists), group) in points.into_iter().zip(groups).take(used) {
+            if exists != Mask::MAX {
+                return false;
+            }
+            let multiples = Multiples::of(point);
+            for (sum, digits) in by_place.iter_mut().zip(digits(group.map(|it| it.1))) {
+                *sum = sum.plus(&multiples.pick(digits));
+            }
+        }
+    }
+    true
+}
+
+fn challenge(it: &Signed) -> Scalar {
+    let hash = Sha512::new().chain_update(&it.signature[..32]);
+    let hash = hash.chain_update(it.key).chain_update(it.message);
+    Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
 }
 
 /// A scalar is below 2^253, so its last digit leaves no carry.
@@ -143,6 +203,11 @@ impl Point {
             self.t.carry().negated().wide(),
         );
         self
+    }
+
+    fn rotated(&self, by: usize) -> Self {
+        let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|it| it.rotated(by));
+        Self { x, y, z, t }
     }
 
     #[target_feature(enable = "avx512ifma")]

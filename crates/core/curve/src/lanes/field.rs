@@ -200,6 +200,13 @@ impl Wide {
         self
     }
 
+    /// Each lane takes the number of the one that is `by` further on.
+    pub fn rotated(self, by: usize) -> Self {
+        let mut limbs: [[u64; LANES]; 5] = cast(self.0);
+        limbs.iter_mut().for_each(|limb| limb.rotate_left(by));
+        Self(cast(limbs))
+    }
+
     /// Each limb hands its top 13 bits to the next.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
