@@ -1,8 +1,8 @@
 //! When to send the next batch.
 //!
-//! Reaching the leader early in a block gains nothing, and each batch costs every replica a signature
-//! and an entry. So the gaps shrink towards the block's last call, and the last batch is small. In a
-//! large fleet they shrink faster, so each gateway sends about three a block instead of twelve. See
+//! Each batch costs every replica a signature and an entry, and need only reach it in time to be judged
+//! before the close. So the gaps shrink towards the block's last call, and the last batch is small. In a
+//! large fleet they shrink faster, so each gateway sends about four a block instead of twelve. See
 //! `journal/batches-in-a-fleet.md`.
 
 use std::time::{Duration, Instant};
@@ -11,6 +11,10 @@ use tally_api::pb::Grant;
 
 use crate::limits::{BATCH_SPACING, CLOSING_MARGIN, LONGEST_BATCH_SPACING};
 
+/// A replica judges about this many times as fast as a spike's batches come. So it is done with one
+/// gap's batches in the part of the time that the gap has left.
+const MOST_PARTS: u32 = 4;
+
 pub(super) struct Cadence {
     /// A batch that starts before then is in the open block.
     last_call: Instant,
@@ -18,7 +22,7 @@ pub(super) struct Cadence {
     next_call: Instant,
     /// By the last grant.
     open_for: Duration,
-    /// Each gap leaves one part in so many of the time to the last call.
+    /// It grows with the fleet. Each gap leaves one part in so many of the time to the last call.
     parts: u32,
 }
 
@@ -53,8 +57,9 @@ impl Cadence {
     }
 
     pub fn spacing(&self, now: Instant) -> Duration {
-        let (parts, longest) = (self.parts, LONGEST_BATCH_SPACING * (self.parts + 6) / 8);
-        let gap = |left: Duration| match left > BATCH_SPACING * (parts - 1) {
+        let parts = self.parts.min(MOST_PARTS);
+        let longest = LONGEST_BATCH_SPACING * (parts + 6) / 8;
+        let gap = |left: Duration| match left > BATCH_SPACING * (self.parts - 1) {
             true => (left - left / parts).min(longest),
             false => left,
         };
