@@ -4,7 +4,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tally_protocol::{
     Batch, Credential, DecodeError, Entry, Genesis, Grant, Intent, Orders, PublicKey, RulebookId,
-    SignatureBatch, Transaction, decode,
+    Signature, SignatureBatch, Transaction, decode,
 };
 
 use crate::{Effort, fold::BatchProof, prove::Proof};
@@ -127,8 +127,44 @@ impl Verifier {
     }
 
     pub fn verify_entry(&self, entry: Entry) -> Result<CheckedEntry, VerifyError> {
+        let checked = self.verify_entries([Ok(entry)]).pop();
+        checked.expect("one result for one entry")
+    }
+
+    /// [`Self::verify_entry_bytes`] for each, in order. Many at once cost the least each.
+    pub fn verify_entries_bytes(
+        &self,
+        all: impl IntoIterator<Item = Bytes>,
+    ) -> Vec<Result<CheckedEntry, VerifyError>> {
+        let network = self.genesis.network();
+        self.verify_entries((all.into_iter()).map(|bytes| Ok(Entry::decode(&network, bytes)?)))
+    }
+
+    fn verify_entries(
+        &self,
+        entries: impl IntoIterator<Item = Result<Entry, VerifyError>>,
+    ) -> Vec<Result<CheckedEntry, VerifyError>> {
+        let mut signatures = SignatureBatch::default();
+        let admit = |entry: Result<_, _>| self.admit_entry(entry?, &mut signatures);
+        let mut results = Vec::from_iter(entries.into_iter().map(admit));
+        let batches =
+            (results.iter_mut()).filter(|it| matches!(it, Ok(CheckedEntry(Entry::Batch(_)))));
+        for (result, _) in batches.zip(signatures.verdicts()).filter(|it| !it.1) {
+            *result = Err(VerifyError::Forged);
+        }
+        results
+    }
+
+    /// Checks all but a batch's signature, which it adds to `signatures`.
+    fn admit_entry(
+        &self,
+        entry: Entry,
+        signatures: &mut SignatureBatch,
+    ) -> Result<CheckedEntry, VerifyError> {
         match &entry {
-            Entry::Batch(batch) => self.verify_batch(batch)?,
+            Entry::Batch(batch) => {
+                signatures.add(batch.gateway(), &batch.digest(), &self.signature_of(batch)?);
+            }
             Entry::Directive(signed) if !signed.is_issued_by(&self.genesis) => {
                 return Err(VerifyError::ForgedDirective);
             }
@@ -138,7 +174,7 @@ impl Verifier {
         Ok(CheckedEntry(entry))
     }
 
-    fn verify_batch(&self, batch: &Batch) -> Result<(), VerifyError> {
+    fn signature_of(&self, batch: &Batch) -> Result<Signature, VerifyError> {
         let BatchProof {
             credential,
             signature,
@@ -147,11 +183,7 @@ impl Verifier {
         if credential.grant != Grant::Gateway || credential.key != *batch.gateway() {
             return Err(VerifyError::WrongGrant);
         }
-        credential
-            .key
-            .signed(&batch.digest(), &signature)
-            .then_some(())
-            .ok_or(VerifyError::Forged)
+        Ok(signature)
     }
 
     fn verify_orders(&self, orders: &Orders) -> Result<(), VerifyError> {

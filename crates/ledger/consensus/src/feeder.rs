@@ -75,7 +75,9 @@ impl Feeder {
 }
 
 async fn deliver(log: &Log, machine: &mut impl Machine, slots: Vec<Slot>) -> anyhow::Result<()> {
-    for (entry, slot) in log.load(&slots).await?.into_iter().zip(slots) {
+    let entries = log.load(&slots).await?;
+    machine.expect(entries.iter().filter_map(|it| it.payload.clone()).collect());
+    for (entry, slot) in entries.into_iter().zip(slots) {
         let position = entry.position;
         if let Some((payload, location)) = entry.payload.zip(slot.location) {
             let applied = machine

@@ -60,6 +60,9 @@ impl Checkpoint {
 
 /// The application behind the log. Calls come one at a time, and an error stops the replica.
 pub trait Machine: Send + 'static {
+    /// The payloads of the next calls of [`Self::apply`], for work that is cheaper on many at once.
+    fn expect(&mut self, _payloads: Vec<Bytes>) {}
+
     /// Takes the next entry. Waiting here slows proposals, never heartbeats or elections.
     fn apply(&mut self, entry: Committed) -> impl Future<Output = anyhow::Result<()>> + Send;
 

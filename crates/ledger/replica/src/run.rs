@@ -167,10 +167,7 @@ async fn start(
     restore.govern(&driver);
     let verifier = Arc::new(Verifier::new(genesis.clone()));
 
-    let intake = Intake {
-        verifier: verifier.clone(),
-        driver: driver.clone(),
-    };
+    let intake = Intake::new(verifier.clone(), driver.clone());
     let (chartered, egress) = (folder.clone(), driver.egress.clone());
     let pace = move |bytes| {
         let egress = egress.clone();
