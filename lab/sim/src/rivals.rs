@@ -1,4 +1,4 @@
-//! A storm over three gateways with small disks and a short pool. Each account has two devices, which
+//! A storm over three gateways and a short pool. Each account has two devices, which
 //! send rivals for one nonce and never call again, so nothing mends a promise that is broken.
 
 use std::time::Duration;
@@ -13,7 +13,7 @@ use tally_protocol::{Grant, Hash, Nullifier, Reference, SigningKey, Transaction,
 use crate::device::Question;
 use crate::network::{Network, Node};
 use crate::setting::{Setting, millis, pick};
-use crate::world::{PROMISING, STORM, Summary, TICK, World};
+use crate::world::{ADOPTED_AFTER_A_STORM, PROMISING, STORM, Summary, TICK, World};
 
 /// With their chains, they ask for a little more than one prover can do.
 const ACCOUNTS: usize = 350;
@@ -25,7 +25,6 @@ pub fn rivals_in_a_storm(seed: u64, print_trace: bool) -> Result<Summary> {
     let owners = Vec::from_iter((0..ACCOUNTS).map(|_| SigningKey::from_seed(&net.rng.random())));
     let setting = Setting {
         gateways: 3,
-        journal_jobs: Some(pick(&mut net.rng, &[20, 2000])),
         provers: 1,
         queue_bytes: usize::MAX / 2,
         ..Setting::draw(&mut net.rng, 0, &owners)?
@@ -121,7 +120,8 @@ impl World {
     /// Returns how long it took until every promise was kept, and nothing was left of any job.
     fn drain(&mut self) -> Result<Duration> {
         let healed = self.net.now;
-        self.run_until(healed + Duration::from_secs(15))?;
+        self.run_until(healed + ADOPTED_AFTER_A_STORM)?;
+        self.check_promises_are_run()?;
         while self.check_at_rest().is_err() && self.net.now < healed + DRAINED_WITHIN {
             // The storm may have revoked the only prover's key.
             if (self.net.now - healed).as_secs() == 15 {
@@ -136,11 +136,8 @@ impl World {
         self.oracle.promised.check_kept()?;
         for (index, it) in self.gateways.iter().enumerate() {
             let figures = it.machine.figures(self.epoch + self.net.now);
-            let left = [figures.jobs, figures.dormant_jobs, it.journal.len()];
-            ensure!(
-                left == [0; 3],
-                "gateway {index} still has jobs, copies or segments: {left:?}"
-            );
+            let left = figures.jobs + figures.debts;
+            ensure!(left == 0, "gateway {index} still has {left} jobs");
         }
         Ok(())
     }

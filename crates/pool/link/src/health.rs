@@ -52,7 +52,7 @@ const AMENDS: u32 = 3;
 /// A dispatcher that is this many blocks behind another is late, however fast it answers.
 const LAGGING_BLOCKS: u64 = LIFETIME_BLOCKS / 6;
 /// Behind the gateway by more, its proofs would too often expire, so it gets no job at all.
-const STALE_BLOCKS: u64 = LIFETIME_BLOCKS / 2;
+pub const STALE_BLOCKS: u64 = LIFETIME_BLOCKS / 2;
 /// A link is clogged if a ping has waited this long, and this much has been sent behind it.
 pub(crate) const CLOGGED_AFTER: Duration = TICK.saturating_mul(ROUNDS as u32 / 2);
 const CLOGGED_BYTES: u64 = 1 << 20;
@@ -244,6 +244,12 @@ impl Dispatchers {
     pub fn count_move(&mut self, from: Option<u32>, to: Option<u32>) {
         from.map(|index| self.all.entry(index).and_modify(|it| it.jobs -= 1));
         to.map(|index| self.all.entry(index).and_modify(|it| it.jobs += 1));
+    }
+
+    /// Of those that it has ever reached.
+    pub fn most_answer(&self) -> bool {
+        let answering = self.connected().filter(|(_, it)| !it.is_silent);
+        2 * answering.count() > self.all.len()
     }
 
     pub fn jobs_at(&self, index: u32) -> usize {

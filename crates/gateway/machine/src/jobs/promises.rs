@@ -1,50 +1,81 @@
-//! "Accepted" is a promise that a job goes on without its phone, and without any one gateway. So it
-//! is said only once a peer keeps a copy, and the peer takes the job up if this gateway fails.
-//! Nor is it said of a job whose time may run out in the pool's queue.
+//! "Accepted" is a promise that a job goes on without its phone, and without any gateway. So it is said
+//! only once a block has reserved the job's nonce, and never of a job whose time may run out in the pool.
 
 use std::time::{Duration, Instant};
 
 use tally_api::{
     Cause, Refusal, ReplyBody,
-    pb::{self, Bulletin, outcome_response::Outcome},
+    pb::{self, outcome_response::Outcome},
 };
-use tally_pool_link::{Command, TAKEN_ALONG, longest_promise};
-use tally_timing::{HICCUP, RETRY_PAUSE};
+use tally_pool_link::{STALE_BLOCKS, TAKEN_ALONG, longest_promise};
+use tally_protocol::{MAX_RESERVATIONS_OF_ACCOUNT, Reserve};
+use tally_timing::RETRY_PAUSE;
 
 use super::{
-    Blocks, JobId, Jobs, Obstacle,
+    Blocks, JobId, Jobs,
     job::{Account, Job, Lineage, Promise, Waiter},
-    look_up, pool_id, refuse,
-    rules::{less_margin, time_for_pool},
-    table::Rivals,
+    look_up, refuse,
 };
 use crate::{
     Caller,
     chain::Chain,
     fitness::PoolReach,
-    limits::{ACCEPT_AFTER, HOLD_WATCH, TICK},
+    limits::{ACCEPT_AFTER, ORDER_AGAIN, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
-    peers::{Grip, slot_of},
 };
 
+/// What keeps a gateway from asking for any reservation. The first that applies is named.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    #[error("no blocks are coming")]
+    NoBlocks,
+    #[error("its proved transactions queue for the log")]
+    LogQueue,
+    #[error("the leader takes no reservations, as before `tally upgrade --finish`")]
+    NoCredit,
+    #[error("no majority of the replicas stores its jobs in time")]
+    NotStored,
+}
+
 impl<C: Caller> Jobs<C> {
+    pub(super) fn obstacle(&self, chain: &Chain, now: Instant) -> Option<Obstacle> {
+        let obstacles = [
+            (!chain.is_moving(now, &self.keyring), Obstacle::NoBlocks),
+            (self.log_queue.stands(now), Obstacle::LogQueue),
+            (!self.orders.has_credit(), Obstacle::NoCredit),
+            (!self.orders.has_room(), Obstacle::NotStored),
+        ];
+        (obstacles.into_iter()).find_map(|(applies, why)| applies.then_some(why))
+    }
+
+    /// With the time for which one or another has stood.
+    pub fn lasting_obstacle(
+        &self,
+        chain: Option<&Chain>,
+        now: Instant,
+    ) -> Option<(Obstacle, Duration)> {
+        let obstacle = chain.map_or(Some(Obstacle::NoBlocks), |it| self.obstacle(it, now))?;
+        Some((obstacle, now - self.could_promise_at))
+    }
+
     /// Answers the callers who are not to wait for the receipt, as far as they can be.
     pub(super) fn accept(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
         let (now, Some(job)) = (out.now, self.table.get(id)) else {
             return;
         };
         let is_far_back = job.ready_at() > Some(now + ACCEPT_AFTER);
-        let wait = job.wait_for_proof(now);
+        let (wait, owes_accepted) = (job.wait_for_proof(now), job.owes_accepted);
         // A sender that hears nothing tries a second gateway by itself.
         let may_be_cut_off = self.blocks == Blocks::MaybeCutOff;
-        let is_due = |it: &Waiter<C>| match (it.until, it.is_sender) {
-            (None, _) => false,
-            (Some(at), true) => !may_be_cut_off && (is_far_back || at <= now + TICK),
-            (Some(at), false) => at <= now + TICK,
+        let has_waited = |it: &Waiter<C>| it.until.is_some_and(|at| at <= now + TICK);
+        let is_due = |it: &Waiter<C>| match it.is_sender {
+            true => !may_be_cut_off && (has_waited(it) || (is_far_back && it.until.is_some())),
+            false => has_waited(it) || owes_accepted,
         };
         // The answer carries the tip, which is old when this gateway has just woken from a pause.
-        if !job.waiters.iter().any(is_due) || !chain.is_newest_known(now) {
+        let is_wanted = job.waiters.iter().any(is_due) || job.promise == Promise::Inherited;
+        if !is_wanted || !chain.is_newest_known(now) {
             return;
         }
         // With no row it may have committed unseen. In an outage its sender still hears that it is queued.
@@ -54,69 +85,47 @@ impl<C: Caller> Jobs<C> {
         // The kernel's checks come first, so that a phone which leaves misses no refusal.
         let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
         let is_checked =
-            is_owners && is_undecided && job.footing.is_sure && !self.is_contested(now, job);
+            is_owners && is_undecided && job.footing.is_sure && !self.is_contested(chain, job);
         let is_wait_known = job.is_promised() || !job.may_be_quoted_soon(now);
         let is_in_time = is_wait_known && job.footing.is_in_time && self.is_in_time(chain, now, id);
-        // One that is only held up on its way has no wait to tell of.
-        let is_queued = job.ready_at().is_some();
-        let is_too_late = is_queued && is_checked && !is_in_time;
-        // A claim is promised only with a payment that is built on it.
-        let is_lone_claim =
-            job.intent.is_claim && !(job.is_promised() && job.grip() == Some(Grip::Firm));
-        let is_queued_claim = is_queued && is_owners && is_lone_claim;
+        let is_reserved = is_reserved(chain, now, job);
+        // A claim may have to yield to a payment, so it is reserved only with one that is built on it.
+        let is_lone_claim = job.intent.is_claim && !is_reserved;
         // The kernel does not check the era that an approval names.
         let has_known_era =
             job.intent.newest_era <= Some(self.keyring.era_of(chain.tip().next_position()));
-        // Its check, or an ancestor's, may have been of the old rules.
-        let is_from_a_pause = self.paused_until.is_some_and(|until| {
-            let line = self.line(id).map(|it| &self.table[it]);
-            line.take_while(|it| !it.is_promised())
-                .any(|it| it.arrived < until)
-        });
-        let obstacle = (self.obstacle(chain, now)).or(is_from_a_pause.then_some(Obstacle::Paused));
-        let is_sure =
-            is_checked && is_in_time && has_known_era && !is_lone_claim && obstacle.is_none();
-        // Silence would have its sender copy it to gateways that can do no more.
-        let waits_everywhere = self.pool_reach == PoolReach::LostByAll
-            || (is_queued
-                && is_checked
-                && matches!(
-                    obstacle,
-                    Some(Obstacle::Strays | Obstacle::UnknownJournal | Obstacle::Paused)
-                ))
-            || (is_checked && obstacle == Some(Obstacle::LogQueue))
-            || (self.blocks == Blocks::Stopped
-                && is_owners
-                && !is_sure
-                && (self.peers.are_all_heard() || self.peers.is_alone()));
-        if is_checked && !job.intent.is_claim {
-            self.hold_line(chain, now, id);
+        let is_sure = is_checked && is_in_time && has_known_era && !is_lone_claim;
+        let obstacle = self.obstacle(chain, now);
+        let is_accepted = is_sure && is_reserved && obstacle != Some(Obstacle::NoBlocks);
+        let may_ask = is_sure && !is_reserved && obstacle.is_none() && self.may_reserve(chain, id);
+
+        // Silence would have its sender copy it to gateways that can do no more. But one that is only held up
+        // on its way has no wait to tell of, and another gateway may do better.
+        let is_queued = job.ready_at().is_some();
+        let is_refused = is_checked && !may_ask && obstacle != Some(Obstacle::NoBlocks);
+        let has_lost = is_open && self.has_reserved_rival(chain, job);
+        let must_stay = !is_accepted
+            && ((is_queued && (is_refused || has_lost || (is_owners && is_lone_claim)))
+                || (has_lost && job.is_waiting())
+                || (is_checked && obstacle == Some(Obstacle::LogQueue))
+                || (is_owners && self.blocks == Blocks::Outage)
+                || self.pool_reach == PoolReach::LostByAll);
+        if may_ask {
+            self.reserve(chain, now, id);
         }
-        // A promised job outlives cuts and restarts, so it must be one that every gateway knows.
-        let is_heeded = (self.table[id].hold).is_some_and(|it| it.0 <= self.peers.heeded(now));
-        if is_sure && is_heeded {
-            self.promise(chain, out, id);
-        }
-        let is_durable = self.is_durable(id);
         let job = &mut self.table[id];
-        let (is_safe, will_be) = match job.promise {
-            _ if !is_sure => (false, false),
-            Promise::Copied(copy) if self.peers.will_do(copy) => {
-                (is_heeded && self.peers.is_confirmed(copy), true)
-            }
-            _ if self.peers.is_alone() => (true, true),
-            _ => (false, self.peers.any_takes_copies()),
-        };
-        let must_stay = is_too_late || waits_everywhere || is_queued_claim;
         for waiter in std::mem::take(&mut job.waiters) {
             let proves_sooner = waiter.own_proof.is_some_and(|own| own < wait);
+            let stays = must_stay || proves_sooner || (may_ask && has_waited(&waiter));
             if !is_due(&waiter) {
                 job.waiters.push(waiter);
-            } else if waiter.is_sender && is_open && (must_stay || proves_sooner) {
+            } else if waiter.is_sender && is_open && stays {
+                job.owes_accepted = is_sure && !proves_sooner;
                 refuse(chain, out, waiter.asker, still_queued(wait));
-            } else if is_safe && is_durable {
+            } else if is_accepted {
+                job.owes_accepted = false;
                 tell_accepted(chain, out, job, waiter.asker);
-            } else if !will_be && !waiter.is_sender {
+            } else if !waiter.is_sender && has_waited(&waiter) {
                 look_up(chain, out, waiter.asker, &job.intent);
             } else {
                 job.waiters.push(waiter);
@@ -137,94 +146,76 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    /// It cannot commit without its ancestors, so they are promised with it.
-    fn promise(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
-        let mut next = Some(id);
-        while let Some(id) = next.filter(|it| !self.table[*it].is_promised()) {
-            self.table[id].promise = Promise::Uncopied;
-            self.journal.record(id, &mut self.table[id]);
-            self.tell_of_promise(chain, out, id);
-            self.hurry_parents(chain, out, id);
-            match self.peers.is_alone() {
-                true => self.owed_copies.push_back(id),
-                false => self.to_copy.push_back(id),
-            }
-            next = self.best_parent(id);
-        }
+    /// The job, and then its ancestors in the table.
+    fn line(&self, id: JobId) -> impl Iterator<Item = JobId> {
+        std::iter::successors(Some(id), |id| {
+            let parents = self.table.parents(&self.table[*id].intent);
+            let with_witness = parents.filter(|(_, it)| it.witness().is_some());
+            let best = with_witness.max_by_key(|(_, it)| it.is_owners);
+            best.map(|(id, _)| id)
+        })
     }
 
-    pub(super) fn tell_of_promise(&self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
-        let (job, margin) = (&self.table[id], self.margin.extra());
-        let needed_in = job.needed_by(chain).map(|it| chain.time_until(out.now, it));
-        out.commands.push(Command::Promise {
-            job: pool_id(id),
-            time_left: time_for_pool(chain, out.now, job, margin),
-            needed_in: needed_in.map(|it| less_margin(it, margin)),
+    /// Whether the ledger has no standing reason to refuse its reservation.
+    fn may_reserve(&self, chain: &Chain, id: JobId) -> bool {
+        let (account, nonce) = self.table[id].slot();
+        let depth = (chain.accounts.get(&account)).map_or(u64::MAX, |it| nonce - it.nonce);
+        let rulebooks = &chain.requirements.former_rulebooks;
+        let rulebook_since = rulebooks.last().map_or(0, |(_, since)| *since);
+        let is_checked_by_it = |it: &Job<C>| checked_at(it) >= rulebook_since;
+        depth <= MAX_RESERVATIONS_OF_ACCOUNT as u64
+            && !chain.accounts.is_contested(&account)
+            && (self.line(id).map(|it| &self.table[it]))
+                .all(|it| is_checked_by_it(it) || chain.accounts.reserves(&it.intent).is_some())
+    }
+
+    /// It cannot commit without its ancestors, so they are reserved with it.
+    fn reserve(&mut self, chain: &Chain, now: Instant, id: JobId) {
+        let line = self.line(id).filter(|it| {
+            let job = &self.table[*it];
+            let is_due = job.ordered_at.is_none_or(|at| now >= at + ORDER_AGAIN);
+            is_due && job.is_owners && !is_reserved(chain, now, job)
         });
-    }
-
-    /// A promised job needs its ancestors' proofs in its own time. No copy or journal says so, and a
-    /// dispatcher sees it only in a chain that came to it whole and was checked in order.
-    pub(super) fn hurry_parents(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
-        let (now, job) = (out.now, &self.table[id]);
-        let own = job.is_promised().then(|| end_of(chain, now, job));
-        let Some(need) = own.into_iter().chain(job.needed_by(chain)).min() else {
-            return;
-        };
-        let parents = self.table.parents(&job.intent);
-        let later = parents.filter(|(_, it)| it.needed_by(chain).is_none_or(|it| need < it));
-        for parent in Rivals::from_iter(later.map(|it| it.0)) {
-            let job = &mut self.table[parent];
-            job.needed_by = Some(need);
-            if need < end_of(chain, now, job) {
-                self.marked.push_back(parent);
-                if job.is_promised() && job.is_pooled() {
-                    self.tell_of_promise(chain, out, parent);
-                }
-            }
+        for id in Vec::from_iter(line).into_iter().rev() {
+            let job = &mut self.table[id];
+            job.ordered_at = Some(now);
+            let (intent, witness) = (&job.intent, job.witness().expect("the line has no others"));
+            let waited_ms = millis(now - job.queued_since).into();
+            let reserve = Reserve {
+                account: intent.account(),
+                nonce: intent.nonce(),
+                intent: intent.id(),
+                old: Reserve::half(&intent.old_commitment),
+                new: Reserve::half(&intent.new_commitment),
+                until: job.ends_at(chain, now),
+                order_by: 0,
+                asked_at: chain.clock_ms(now).saturating_sub(waited_ms),
+                checked_at: checked_at(job),
+            };
+            let stored = pb::StoredJob {
+                intent: intent.bytes().clone(),
+                sealed_witness: witness.sealed.clone(),
+                anchor_height: witness.anchor_height,
+            };
+            self.orders.reserve(reserve, stored);
+            let waits = job.waiters.iter().filter(|it| it.is_sender);
+            let ends = waits
+                .filter_map(|it| it.until)
+                .filter(|at| *at > now + TICK);
+            (self.short_waits).extend(ends.map(|at| std::cmp::Reverse((at, id))));
         }
-    }
-
-    pub fn hear_peer(
-        &mut self,
-        chain: Option<&Chain>,
-        out: &mut Outbox<C>,
-        from: u32,
-        mut word: Bulletin,
-    ) {
-        let promised = std::mem::take(&mut word.promised);
-        for (account, _) in promised.iter().filter(|it| !it.is_over).filter_map(slot_of) {
-            out.watches.accounts.keep(out.now, account, HOLD_WATCH);
-        }
-        let mut confirmed = self.peers.hear(out.now, from, word, &promised);
-        let Some(chain) = chain else {
-            return;
-        };
-        promised.iter().for_each(|it| self.heed(chain, out, it));
-        self.advance(chain, out);
-        if self.peers.take_missed(out.now) {
-            self.hold_all_again(chain, out.now);
-        }
-        confirmed.extend(self.take_heeded(out.now));
-        (confirmed.into_iter()).for_each(|id| self.accept(chain, out, id));
-        self.advance(chain, out);
-    }
-
-    pub(super) fn take_heeded(&mut self, now: Instant) -> Vec<JobId> {
-        let heeded = self.peers.heeded(now);
-        let count = self
-            .unheeded
-            .partition_point(|(number, _)| *number <= heeded);
-        self.unheeded.drain(..count).map(|(_, id)| id).collect()
     }
 }
 
-/// When its time is over, on the chain clock. It is rounded down, so that a chain of jobs with about
-/// the same end is not gone through again for each.
-fn end_of<C>(chain: &Chain, now: Instant, job: &Job<C>) -> u64 {
-    let beyond_patience = chain.time_until(now, job.intent.deadline) - job.time_left(chain, now);
-    let end = job.intent.deadline - beyond_patience.as_millis() as u64;
-    end - end % HICCUP.as_millis() as u64
+/// For as long as its callers want it, or all but a moment.
+fn is_reserved<C>(chain: &Chain, now: Instant, job: &Job<C>) -> bool {
+    let least = (job.ends_at(chain, now)).saturating_sub(millis(ACCEPT_AFTER).into());
+    (chain.accounts.reserves(&job.intent)).is_some_and(|it| it.until >= least)
+}
+
+/// The oldest block whose rules the pool may have checked it by.
+fn checked_at<C>(job: &Job<C>) -> u64 {
+    job.came_at.saturating_sub(STALE_BLOCKS)
 }
 
 /// The job keeps its place, since the pool may grow. Its caller learns the wait, and stays or proves.

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, time::Instant};
 
 use tally_api::{Cause, Refusal};
 
-use super::{Ending, JobId, Jobs, job::Job, rules::spoiled};
+use super::{Ending, JobId, Jobs, job::Job, rivals::is_held_back, rules::spoiled};
 use crate::{
     Caller,
     chain::Chain,
@@ -17,6 +17,8 @@ use crate::{
 pub(crate) enum Blocks {
     Coming,
     Stopped,
+    /// The same, and most dispatchers have none either.
+    Outage,
     /// No blocks come, and this may be the small side of a partition.
     MaybeCutOff,
 }
@@ -26,18 +28,16 @@ impl<C: Caller> Jobs<C> {
         let now = out.now;
         self.blocks = blocks;
         self.marked.extend(self.next_tick.drain(..));
-        self.note_tick(now);
-        self.peers.cannot_write = self.journal.is_stuck(now);
         self.log_queue.tick(now, self.to_send.bytes());
         if self.obstacle(chain, now).is_none() {
             self.could_promise_at = now;
         }
-        for id in self.take_heeded(now) {
-            self.accept(chain, out, id);
-        }
         if blocks != Blocks::Coming {
             self.margin.blocks_have_stopped(now);
         }
+        self.orders.tick(chain);
+        self.review_debts(chain, out);
+        self.review_inherited(now);
         self.junk.tick(now);
         self.suspects.tick(now);
         self.verifying.tick();
@@ -50,11 +50,6 @@ impl<C: Caller> Jobs<C> {
         self.early.retain(|id| self.table.get(*id).is_some());
         if self.to_send.len() > 2 * self.table.len() {
             self.to_send.retain(|id| self.table.get(id).is_some());
-        }
-        for queue in [&mut self.to_copy, &mut self.owed_copies] {
-            if queue.len() > 2 * self.table.len() {
-                queue.retain(|id| self.table.get(*id).is_some());
-            }
         }
         let is_owed = self.table.owned > 0 || !self.rowless.is_empty();
         self.fruitless_since = is_owed.then(|| self.fruitless_since.unwrap_or(now));
@@ -89,6 +84,7 @@ impl<C: Caller> Jobs<C> {
         let waits = job.is_waiting() && !job.is_asking();
         // Without blocks, its parent may have committed unseen.
         let is_orphan = || match job.is_promised() {
+            _ if is_held_back(chain, job) => false,
             true => self.blocks == Blocks::Coming && self.is_orphan(chain, now, job),
             false => self.blocks == Blocks::Coming || job.waiters.is_empty(),
         };
@@ -97,7 +93,7 @@ impl<C: Caller> Jobs<C> {
         {
             return self.end(chain, out, id, Ending::Decided);
         }
-        // Nothing else shows that a peer's hold has run out, or that time alone has changed its chances.
+        // Nothing else shows that time alone has changed its chances.
         let is_unsure = job.is_owners
             && (!job.footing.is_sure || job.footing.is_in_time != self.is_in_time(chain, now, id));
         if waits
