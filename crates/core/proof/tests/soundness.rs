@@ -164,6 +164,18 @@ fn a_batch_holds_only_as_a_certified_gateway_folded_it() {
     for changed in each_with_one_bit_changed(&batch) {
         assert!(verifier.verify_entry_bytes(changed).is_err());
     }
+
+    // Checked together, each entry has the verdict that it has alone.
+    let time_ms = 0;
+    let close = Entry::Close(tally_protocol::Close {
+        time_ms,
+        pace: None,
+    })
+    .to_bytes();
+    let changed = each_with_one_bit_changed(&batch).into_iter().step_by(37);
+    let mixed = Vec::from_iter(changed.flat_map(|it| [batch.clone(), close.clone(), it]));
+    let alone = (mixed.iter()).map(|it| verifier.verify_entry_bytes(it.clone()));
+    assert!(alone.eq(verifier.verify_entries_bytes(mixed.clone())));
 }
 
 #[test]

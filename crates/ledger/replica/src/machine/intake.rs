@@ -17,6 +17,8 @@ const MAX_WAITING_BLOCKS: usize = 2;
 /// Fewer transactions wait for more, or for the close. They take a millisecond or two, and each step
 /// hashes the tops of the trees again.
 pub const LEAST_STEP: usize = 512;
+/// For the same reason, a block as large as the last takes at most this many steps.
+const MOST_STEPS: usize = 8;
 
 #[derive(Default)]
 pub struct Intake {
@@ -25,6 +27,8 @@ pub struct Intake {
     gathering: Gathering,
     /// The open block's transactions that the ledger has not been given.
     unprepared: usize,
+    /// The transactions of the last block.
+    last_size: usize,
     waiting: VecDeque<ClosedBlock>,
     /// The height of the last block that went to the ledger.
     handed_out: u64,
@@ -61,6 +65,7 @@ impl Replica {
         self.intake.unprepared += entry.intents().len();
         if let Some(block) = self.intake.gathering.take(entry, location) {
             self.intake.unprepared = 0;
+            self.intake.last_size = block.entries.iter().map(|it| it.intents().len()).sum();
             let bytes = block.locations.iter().map(Location::length).sum();
             (self.copying).handle_close(now, bytes, self.keyring.shortest_interval());
             self.intake.waiting.push_back(ClosedBlock {
@@ -101,7 +106,8 @@ impl Replica {
             self.intake.handed_out += 1;
             self.outputs.push_back(Output::Apply(block));
         }
-        if self.intake.unprepared >= self.least_step && self.is_settled() {
+        let step = self.least_step.max(self.intake.last_size / MOST_STEPS);
+        if self.intake.unprepared >= step && self.is_settled() {
             self.intake.unprepared = 0;
             let entries = self.intake.gathering.entries().to_vec();
             self.outputs.push_back(Output::Prepare(entries));

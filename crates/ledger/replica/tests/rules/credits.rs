@@ -141,6 +141,13 @@ fn offered_three_times_its_capacity_the_ledger_stays_busy_and_blocks_stay_prompt
 }
 
 #[test]
+fn a_large_fleet_gives_a_slow_ledger_no_more_than_it_can_judge() {
+    let outcome = run(|_| 8000, &[1000; 54]);
+    println!("{} {:?}", outcome.busy, outcome.longest_wait);
+    assert!(outcome.busy >= 0.9 && outcome.longest_wait < ms(700));
+}
+
+#[test]
 fn a_flood_takes_nothing_from_a_quiet_gateway_and_two_floods_get_the_same() {
     let taken = run(|_| 50_000, &[5000, 40_000, 400_000]).taken;
     assert!(taken[0] > 4990.0, "{taken:?}");
@@ -203,6 +210,15 @@ fn the_leaders_own_disk_holds_nothing_up_while_a_majority_proves_blocks() {
         assert!(matches!(leader.poll(now), (50, Some(_))));
         leader.prove(now + ms(5), false);
     }
+}
+
+#[test]
+fn a_burst_goes_on_in_one_write_soon_enough_to_be_judged_before_the_close() {
+    let mut leader = Leader::new(8);
+    (0..7).for_each(|id| _ = leader.send(ms(10), id).unwrap());
+    assert_eq!(leader.poll(ms(11)), (0, None));
+    leader.send(ms(12), 7).unwrap();
+    assert_eq!(leader.poll(ms(14)), (8, None));
 }
 
 #[test]
