@@ -26,3 +26,5 @@ Batches a block from one gateway, with proofs always waiting, by the test in `of
 In every case a batch leaves within 2 ms of the last call, so no more proofs miss their block. Beyond 18 gateways the total still grows, since each needs a batch in each block.
 
 **Not measured:** the wait and the replicas' CPU on a real fleet. A large fleet no longer tries for a block that closes late, and a late timer now costs 10 ms of proofs their block, where it cost 2.
+
+Since replicas [judge an open block](open-blocks.md), a large fleet's gaps leave a quarter of the time and are at most 50 ms. That is still four batches a block.
