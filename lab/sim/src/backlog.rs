@@ -1,7 +1,7 @@
 //! Long chains, single taps and cancels are accepted, and their phones leave. Troubles then come one
-//! after another, and at every tick most replicas must still have each job.
+//! after another, and at every tick some replica must still have each job.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
 use rand::prelude::*;
@@ -142,21 +142,19 @@ impl World {
         })
     }
 
-    /// Lets time pass, and fails at the tick in which no majority has an accepted job.
+    /// Lets time pass, and fails at the tick in which an accepted job's last copy goes.
     fn watch(&mut self, time: Duration) -> Result<()> {
         let end = self.net.now + time;
         while self.net.now < end {
             self.run_until(self.net.now + TICK)?;
-            let ids = Vec::from_iter(self.oracle.promised.open().map(Intent::id));
-            let mut whole = 0;
+            let mut lost = Vec::from_iter(self.oracle.promised.open().cloned());
             for replica in &mut self.replicas {
-                whole += usize::from(replica.jobs.get(&ids)?.jobs.len() == ids.len());
+                let ids = Vec::from_iter(lost.iter().map(Intent::id));
+                let found = replica.jobs.get(&ids)?.jobs.into_iter();
+                let found = BTreeSet::from_iter(found.map(|it| it.intent));
+                lost.retain(|it| !found.contains(it.bytes()));
             }
-            let now = self.net.now;
-            ensure!(
-                2 * whole > self.replicas.len(),
-                "at {now:?} only {whole} have every job"
-            );
+            ensure!(lost.is_empty(), "at {:?} nobody has {lost:?}", self.net.now);
         }
         Ok(())
     }

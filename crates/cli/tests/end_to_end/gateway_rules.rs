@@ -326,7 +326,12 @@ async fn another_devices_payment_takes_no_accepted_nonce_at_a_gateway_that_has_j
     network.kill(keeper);
     network.start(other).unwrap();
     network.wait_ready(&[other]).await.unwrap();
-    let outcome = settle(&network.gateway(1), network.submit(&rival.intent)).await;
+    let submit = async || {
+        network.tip().await;
+        let outcome = settle(&network.gateway(1), network.submit(&rival.intent)).await;
+        Some(outcome).filter(|it| !matches!(it, Err(it) if it.cause() == Cause::StaleReference))
+    };
+    let outcome = eventually("the rival has an outcome", submit).await;
     assert!(matches!(outcome, Ok(Outcome::Never { .. })), "{outcome:?}");
     commits(&network, 1, &payments[0]).await;
 }
@@ -347,6 +352,9 @@ pub async fn wait_for_promises(network: &Network) {
 }
 
 async fn accept_before_an_outage(network: &Network, payments: &[SignedIntent]) {
+    // No server vouches for an outage's length until it has seen blocks come for 2 s.
+    let has_run = async || (network.tip().await.height >= 40).then_some(());
+    eventually("the chain has run for 5 s", has_run).await;
     accept(network, payments).await;
     let replicas = network.nodes_of(Role::Replica);
     replicas.iter().for_each(|it| network.kill(*it));

@@ -35,6 +35,8 @@ pub enum Obstacle {
     LogQueue,
     #[error("the leader takes no reservations, as before `tally upgrade --finish`")]
     NoCredit,
+    #[error("the rulebook has just changed")]
+    NewRules,
     #[error("no majority of the replicas stores its jobs in time")]
     NotStored,
 }
@@ -45,6 +47,7 @@ impl<C: Caller> Jobs<C> {
             (!chain.is_moving(now, &self.keyring), Obstacle::NoBlocks),
             (self.log_queue.stands(now), Obstacle::LogQueue),
             (!self.orders.has_credit(), Obstacle::NoCredit),
+            (!is_by_the_rules(chain, chain.height()), Obstacle::NewRules),
             (!self.orders.has_room(), Obstacle::NotStored),
         ];
         (obstacles.into_iter()).find_map(|(applies, why)| applies.then_some(why))
@@ -165,13 +168,11 @@ impl<C: Caller> Jobs<C> {
     fn may_reserve(&self, chain: &Chain, id: JobId) -> bool {
         let (account, nonce) = self.table[id].slot();
         let depth = (chain.accounts.get(&account)).map_or(u64::MAX, |it| nonce - it.nonce);
-        let rulebooks = &chain.requirements.former_rulebooks;
-        let rulebook_since = rulebooks.last().map_or(0, |(_, since)| *since);
-        let is_checked_by_it = |it: &Job<C>| checked_at(it) >= rulebook_since;
         depth <= MAX_RESERVATIONS_OF_ACCOUNT as u64
             && !chain.accounts.is_contested(&account)
-            && (self.line(id).map(|it| &self.table[it]))
-                .all(|it| is_checked_by_it(it) || chain.accounts.reserves(&it.intent).is_some())
+            && (self.line(id).map(|it| &self.table[it])).all(|it| {
+                is_by_the_rules(chain, it.came_at) || chain.accounts.reserves(&it.intent).is_some()
+            })
     }
 
     /// It cannot commit without its ancestors, so they are reserved with it.
@@ -196,7 +197,7 @@ impl<C: Caller> Jobs<C> {
                 until: job.ends_at(chain, now),
                 order_by: 0,
                 asked_at: chain.clock_ms(now).saturating_sub(waited_ms),
-                checked_at: checked_at(job),
+                checked_at: checked_at(job.came_at),
             };
             let stored = pb::StoredJob {
                 intent: intent.bytes().clone(),
@@ -219,9 +220,14 @@ fn is_reserved<C>(chain: &Chain, now: Instant, job: &Job<C>) -> bool {
         .is_some_and(|it| lasts_until(it.until, job.ends_at(chain, now)))
 }
 
-/// The oldest block whose rules the pool may have checked it by.
-fn checked_at<C>(job: &Job<C>) -> u64 {
-    job.came_at.saturating_sub(STALE_BLOCKS)
+/// The oldest block by whose rules the pool may check a job that came at this height.
+fn checked_at(came_at: u64) -> u64 {
+    came_at.saturating_sub(STALE_BLOCKS)
+}
+
+fn is_by_the_rules(chain: &Chain, came_at: u64) -> bool {
+    let replaced = chain.requirements.former_rulebooks.last();
+    replaced.is_none_or(|(_, at)| checked_at(came_at) >= *at)
 }
 
 /// The job keeps its place, since the pool may grow. Its caller learns the wait, and stays or proves.
