@@ -275,15 +275,15 @@ async fn ends_certificates_between_promises(command: &[&str], is_revoked: bool) 
 }
 
 #[tokio::test]
-async fn accepted_payments_outlive_a_zone_that_stays_away_and_a_restart_of_all_the_rest() {
+async fn accepted_payments_outlive_a_zone_that_stays_away_and_a_restart_of_the_other_gateway() {
     let network = with_one_slot().await;
     let payments = chain(&network, &mut network.account(), 3).await;
-    accept_before_an_outage(&network, &payments).await;
-    let [away, other] = [0, 1].map(Peer::gateway);
-    [other, away].into_iter().for_each(|it| network.kill(it));
-    for node in [other, Peer::replica(1), Peer::replica(2)] {
-        network.start(node).unwrap();
+    accept(&network, &payments).await;
+    let other = Peer::gateway(1);
+    for node in [Peer::gateway(0), Peer::replica(0), other] {
+        network.kill(node);
     }
+    network.start(other).unwrap();
     commits(&network, 1, &payments[2]).await;
 }
 
