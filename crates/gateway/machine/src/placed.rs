@@ -49,11 +49,6 @@ impl Placed {
             ..intent.into()
         }
     }
-
-    /// Enough of its id to tell it from its rivals.
-    pub fn short_id(&self) -> u64 {
-        u64::from_le_bytes(*self.id().0.first_chunk().expect("8 is below 32"))
-    }
 }
 
 impl Deref for Placed {
