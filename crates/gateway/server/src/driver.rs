@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
-use futures::FutureExt;
 use tally_api::{Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
