@@ -169,9 +169,18 @@ impl Admission {
         let lasted = now - std::mem::replace(&mut self.began, now);
         self.coming = std::mem::take(&mut self.came) as f64 / lasted.max(HICCUP).as_secs_f64();
         self.count_completed(now, is_sent);
-        let (jobs, queue) = self.measure_queue(now, &load);
+        let (jobs, at_ledger) = self.measure_queue(now, &load);
+        let pinged = self.pool_delay.saturating_sub(USUAL_WAY);
+        let jobs = jobs + load.proving * usize::from(!pinged.is_zero());
+        // A ping shows the queue as it was a whole wait ago. The jobs under way show it as it is.
+        let in_pool = Duration::from_secs_f64(load.proving as f64 / self.capacity.max(1.0));
+        let to_pool = match self.rate {
+            Some(_) => in_pool.saturating_sub(PROOF + USUAL_WAY).min(2 * pinged),
+            None => pinged,
+        };
+        let (queue, way) = (at_ledger + to_pool, at_ledger + pinged);
         let before = std::mem::replace(&mut self.queue, queue.saturating_sub(self.distance));
-        self.distance = self.distance.min(queue);
+        self.distance = self.distance.min(way);
         let allowed = QUEUE.max(PROVED_QUEUE.mul_f64(self.proved_share));
         let silence = now - self.last_completed().0;
 
@@ -214,7 +223,7 @@ impl Admission {
         let steady = self.steady.filter(is_same).unwrap_or((now, self.queue));
         self.steady = (self.queue > wanted + USUAL_WAY).then_some(steady);
         if now > steady.0 + STALL {
-            (self.distance, self.capacity) = (queue, self.most_leaving);
+            (self.distance, self.capacity) = (way, self.most_leaving);
         }
     }
 
@@ -241,7 +250,7 @@ impl Admission {
         }
     }
 
-    /// The jobs that are late, and how long they will take.
+    /// The jobs that are late for the ledger, and how long they will take.
     fn measure_queue(&mut self, now: Instant, load: &Load) -> (usize, Duration) {
         let waiting = std::mem::replace(&mut self.least_waiting, load.waiting).min(load.waiting);
         let usual = 2 * USUAL_WAY + load.block_interval + self.distance_to_log;
@@ -250,13 +259,6 @@ impl Admission {
         let oldest = self.batches.front().map_or(now, |it| it.sent);
         let at_ledger = Duration::from_secs_f64(jobs as f64 / self.leaving.max(FEW as f64))
             .max((now - oldest).saturating_sub(usual));
-        let mut to_pool = self.pool_delay.saturating_sub(USUAL_WAY);
-        if self.rate.is_some() {
-            // A ping shows the queue as it was a whole wait ago. The jobs under way show it as it is.
-            let in_pool = Duration::from_secs_f64(load.proving as f64 / self.capacity.max(1.0));
-            to_pool = in_pool.saturating_sub(PROOF + USUAL_WAY).min(2 * to_pool);
-        }
-        let proving = load.proving * usize::from(!to_pool.is_zero());
-        (jobs + proving, at_ledger + to_pool)
+        (jobs, at_ledger)
     }
 }
