@@ -44,6 +44,7 @@ def case(net: Net) -> tuple[bool, str]:
         watches=("gateway", "gateway_accounts", "now"),
         unfit=("gateway", "gateway_refusing", "now"),
     )
+    sys.stdout.flush()
     taps = [it for it in net.results(patience=200) if it["kind"] == "rate"]
     waits: list[list[int]] = [[] for _ in range(END + 1)]
     paid = [0] * (END + 1)

@@ -23,10 +23,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
-    task::yield_now,
+    task::{JoinHandle, yield_now},
     time::sleep,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -170,7 +171,7 @@ pub fn end_nap() {
     THREADS.get().inspect(|it| it.home.thread.unpark());
 }
 
-/// How long a door's task lately waited for its turn on its thread.
+/// How long a task lately waited for its turn, at a door or on the other threads.
 pub fn turn_wait() -> Duration {
     Duration::from_nanos(
         THREADS
@@ -200,6 +201,27 @@ pub async fn movable(mut work: Pin<Box<impl Future<Output: Send> + Send + 'stati
             Ok(Some(unfinished)) => work = unfinished,
             Ok(None) | Err(_) => return,
         }
+    }
+}
+
+/// A task that only waits for its turn, and when it began.
+#[derive(Default)]
+struct Probe(Option<(Instant, JoinHandle<Duration>)>);
+
+impl Probe {
+    /// How long the last one waited, or has so far. Once that has ended, the next begins.
+    fn renew(&mut self, runtime: &Handle) -> Duration {
+        let waited = match &mut self.0 {
+            Some((began, task)) if !task.is_finished() => return began.elapsed(),
+            Some((_, task)) => task.now_or_never().and_then(Result::ok),
+            None => None,
+        };
+        let began = Instant::now();
+        self.0 = Some((
+            began,
+            runtime.spawn(yield_now().map(move |()| began.elapsed())),
+        ));
+        waited.unwrap_or_default()
     }
 }
 
@@ -234,15 +256,13 @@ impl Threads {
             "door_threads_awake",
             "Threads that serve the public port beside the home thread",
         );
-        let mut rota = None;
+        let (mut rota, mut probes) = (None, [Probe::default(), Probe::default()]);
         for probed in (0..usize::MAX).cycle() {
             sleep(SAMPLE).await;
-            let asked = Instant::now();
-            self.host_of(probed).runtime.spawn(async move {
-                yield_now().await;
-                let nanos = asked.elapsed().as_nanos() as u64;
-                THREADS.wait().turn_wait_nanos.store(nanos, Relaxed);
-            });
+            let runtimes = [&self.host_of(probed).runtime, &self.others];
+            let waits = (probes.iter_mut().zip(runtimes)).map(|(it, runtime)| it.renew(runtime));
+            let nanos = waits.max().unwrap_or_default().as_nanos() as u64;
+            self.turn_wait_nanos.store(nanos, Relaxed);
             let away = Duration::from_nanos(self.away_nanos.swap(0, Relaxed));
             let home = self.home.load.lock().sample(Instant::now(), away);
             self.is_crowded.store(home.is_crowded, Relaxed);

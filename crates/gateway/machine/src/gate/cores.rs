@@ -38,7 +38,7 @@ pub(super) const NEWEST: f64 = 0.3;
 pub enum Queue {
     /// Between the doors and the table.
     Table,
-    /// A door's tasks, for their thread.
+    /// Any task, for its thread.
     Thread,
     /// In sockets.
     Datagrams,
@@ -80,7 +80,7 @@ pub(super) struct Cores {
     carried: f64,
     payments: f64,
     capacity: f64,
-    /// The most that it has lately carried with the gate closed.
+    /// The most that it has lately carried with the gate closed, and no queue.
     best: f64,
 }
 
@@ -134,7 +134,8 @@ impl Cores {
             }
         };
         self.capacity = self.capacity.max(load.least);
-        self.best = self.capacity.min(self.carried).max(self.best * FADING);
+        let calmly_carried = self.carried.min(self.capacity) * f64::from(!self.is_strained());
+        self.best = calmly_carried.max(self.best * FADING);
         let cut = 1.0 - wait.saturating_sub(long_wait).as_secs_f64() / DRAINS_IN;
         let for_payments = self.payments * 100.0 / Kind::Payments.share();
         let spared = for_payments * f64::from(self.payments < SPARED_PART * self.best);

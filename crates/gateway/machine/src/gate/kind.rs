@@ -50,10 +50,10 @@ impl Kind {
     pub fn share(self) -> f64 {
         match self {
             Self::Payments => 60.0,
-            Self::Receipts => 10.0,
-            Self::Outcomes | Self::Reads => 7.0,
+            Self::Receipts | Self::Outcomes | Self::Reads => 7.0,
+            Self::Handshakes => 6.0,
             Self::Retries => 4.0,
-            Self::Bulk | Self::Claims | Self::Handshakes | Self::Pings => 3.0,
+            Self::Bulk | Self::Claims | Self::Pings => 3.0,
         }
     }
 }

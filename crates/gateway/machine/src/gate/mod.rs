@@ -34,13 +34,13 @@ use crate::{Client, offers::millis};
 const SHORTEST_PAUSE: Duration = RETRY_PAUSE.checked_div(4).unwrap();
 /// A client takes its session for dead after a little more.
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
-/// However long the queues are, so much gets in each second: a fiftieth of a core, and so many jobs.
-const LEAST_WORK: f64 = 1000.0;
+/// However long the queues are, so much gets in each second: a five-hundredth of a core, and so many jobs.
+const LEAST_WORK: f64 = 100.0;
 const LEAST_JOBS: f64 = 50.0;
 /// What a refusal on a session costs. A datagram's costs what its way in does.
 const REFUSAL_WORK: f64 = 0.15;
 /// Refusing never takes all of the cores: at least this much work is let in for each unit of it.
-const WORK_PER_REFUSAL: f64 = 0.5;
+const WORK_PER_REFUSAL: f64 = 0.25;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Totals {
