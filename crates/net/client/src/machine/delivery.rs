@@ -295,7 +295,8 @@ impl Delivery {
 
     fn copies_wanted(&self, servers: &Servers) -> usize {
         let is_watched = self.wait == Wait::Subscription && servers.expects_money;
-        1 + usize::from(is_watched && self.may_double)
+        let is_spared = servers.phone().is_some_and(|it| it.pings.are_too_many());
+        1 + usize::from(is_watched && self.may_double && !is_spared)
     }
 
     /// Keeps the copy on `server`. A payment that has gone out costs nothing more, so it stays too.

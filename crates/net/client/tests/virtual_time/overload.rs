@@ -286,6 +286,20 @@ fn an_idle_back_end_soon_pings_each_gateway_only_every_ten_seconds() {
 }
 
 #[test]
+fn a_listener_keeps_its_late_sessions_until_new_ones_have_opened() {
+    let mut scene = listener(Patience::PHONE).play(&subscription(), seconds(10));
+    scene.session_delay = Some(seconds(4));
+    for tenth in 100..600 {
+        scene.insist(&subscription(), ms(100 * tenth));
+        let links = (0..6).map(|it| scene.machine.link(it));
+        assert!(
+            links.into_iter().any(|it| it.is_up || it.is_overdue),
+            "{tenth}"
+        );
+    }
+}
+
+#[test]
 fn a_listener_whose_pings_are_answered_late_stops_dialling_and_pings_seldom() {
     let costs = [Patience::PHONE, RELEASED].map(|patience| {
         let mut scene = listener(patience).play(&subscription(), seconds(10));

@@ -113,6 +113,8 @@ pub(in crate::machine) struct Liveness {
     pub probes_rarely: bool,
     /// It carries a steady phone's call.
     pub is_steady: bool,
+    /// A listener's late session is kept until a new one has opened, since it may only be in a queue.
+    pub awaits_successor: bool,
     /// Its gateway may hold a first answer back for this long.
     pub answer_delay: Duration,
     last_heard: Heard,
@@ -144,6 +146,7 @@ impl Liveness {
             is_greeted: false,
             probes_rarely: false,
             is_steady: false,
+            awaits_successor: false,
             answer_delay: Duration::ZERO,
             last_heard: Heard::Message,
             unfinished_bytes: 0,
@@ -319,6 +322,10 @@ impl Liveness {
 
     /// How long an answer may take, and how long after that the server is dead.
     fn limits(&self, urgency: Urgency, round_trip: RoundTrip) -> (Duration, Duration) {
+        let replace_after = match self.awaits_successor {
+            true => self.patience.dead_after,
+            false => REPLACE_AFTER,
+        };
         match urgency {
             Urgency::Payer => {
                 let limit = match self.is_steady {
@@ -328,8 +335,8 @@ impl Liveness {
                 (limit + self.answer_delay, self.patience.dead_after)
             }
             Urgency::Usual => (round_trip.late_after(), self.patience.dead_after),
-            Urgency::Listener => (round_trip.late_after(), REPLACE_AFTER),
-            Urgency::Background => (round_trip.late_after() + SLOWEST_ROUND_TRIP, REPLACE_AFTER),
+            Urgency::Listener => (round_trip.late_after(), replace_after),
+            Urgency::Background => (round_trip.late_after() + SLOWEST_ROUND_TRIP, replace_after),
         }
     }
 

@@ -164,9 +164,7 @@ impl Link {
             self.close(link, Some(&why));
         } else {
             self.exchanges.iter_mut().for_each(|it| it.advance(link));
-            if link.common.is_alone {
-                self.redial.advance(link);
-            }
+            self.redial.advance(link);
             self.watch.advance(link);
         }
         if let Dial::Open(socket) = self.dial

@@ -1,5 +1,6 @@
 //! A client's only address may be a load balancer, with a hung gateway behind one connection and a
-//! sound one behind the next. So while its session is late, further connections race it.
+//! sound one behind the next. So while its session is late, further connections race it. So do a
+//! listener's, whose router may have forgotten it.
 
 use std::time::Duration;
 
@@ -30,7 +31,9 @@ impl Redial {
         let is_spared =
             state.is_open() && self.overtaken_at.is_some_and(|at| link.now - at < LINGER);
         let is_excused = state.is_resolving || state.liveness.is_in_transfer() || is_spared;
-        if !state.liveness.is_late || is_excused {
+        let may_help = link.common.is_alone
+            || (state.liveness.awaits_successor && !link.memory.pings.are_too_many());
+        if !state.liveness.is_late || !may_help || is_excused {
             self.stop(link);
         } else if self.next_turn.is_none() {
             self.stagger = STAGGER.max(2 * link.round_trip());

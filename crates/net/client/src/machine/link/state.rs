@@ -318,6 +318,12 @@ impl State {
         subscriptions > 0 && subscriptions == self.flights.len() && !self.expects_money
     }
 
+    /// It holds only subscriptions, somebody is waiting for money, and nothing says that the network has changed.
+    pub(super) fn is_only_expecting(&self) -> bool {
+        let has_no_other = self.waiting[Wait::Subscription as usize] == self.flights.len();
+        self.is_open() && has_no_other && self.expects_money && !self.is_doubted
+    }
+
     pub(super) fn has_only_held_datagrams(&self) -> bool {
         !self.is_open() && (self.flights.values()).all(|it| it.carrier == Carrier::HeldDatagram)
     }

@@ -197,6 +197,8 @@ fn begin_nap(link: &mut Scope) -> Option<Watch> {
 fn check(link: &mut Scope) -> Verdict {
     let (now, owed, state) = (link.now, link.owed(), &mut *link.state);
     let was_late = state.liveness.is_late;
+    state.liveness.awaits_successor =
+        link.common.patience.hushes && !link.common.is_alone && state.is_only_expecting();
     state.liveness.probes_rarely = state.has_only_held_datagrams();
     let verdict = match state.liveness.check(now, owed, link.memory.round_trip()) {
         Verdict::Dead if state.is_resolving => Verdict::Late,
