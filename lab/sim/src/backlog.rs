@@ -1,13 +1,13 @@
 //! Long chains, single taps and cancels are accepted, and their phones leave. Troubles then come one
-//! after another, and at every tick some gateway must still have each job.
+//! after another, and at every tick some replica must still have each job.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
 use rand::prelude::*;
 use tally_api::Call;
 use tally_kernel::{AccountState, Draft, SignedIntent};
-use tally_protocol::{AccountId, Control, Directive, SigningKey, testing::key};
+use tally_protocol::{AccountId, Control, Directive, Intent, SigningKey, testing::key};
 use tally_timing::PROOF;
 
 use crate::device::Question;
@@ -19,8 +19,9 @@ use crate::world::{PROMISING, Summary, TICK, World};
 /// With the chains, that is about 20 s of work for one prover.
 const PHONES: usize = 40;
 /// The seeds of their owners' keys. A wallet would gather so many payments into a few transactions.
-const CHAINS: [u8; 2] = [200, 201];
-const CHAIN_LENGTH: usize = 180;
+const CHAINS: [u8; 4] = [200, 201, 202, 203];
+/// Only the first 64 of an account are reserved.
+const CHAIN_LENGTHS: [usize; 4] = [180, 60, 60, 60];
 const CANCELS: usize = 10;
 const FEWEST_OWED: usize = 200;
 const TAPPING: Duration = Duration::from_secs(3);
@@ -83,9 +84,8 @@ pub fn backlog_in_trouble(seed: u64, print_trace: bool) -> Result<Summary> {
 impl World {
     fn build_backlog(&mut self) -> Result<()> {
         let phones = ACCOUNT_OF_DEVICE.len()..self.devices.len();
-        CHAINS
-            .into_iter()
-            .try_for_each(|it| self.send_chain(&key(it)))?;
+        (CHAINS.into_iter().zip(CHAIN_LENGTHS))
+            .try_for_each(|(it, length)| self.send_chain(&key(it), length))?;
         for index in phones.clone() {
             for _ in 0..self.net.rng.random_range(1..=2) {
                 let delay = TAPPING.mul_f64(self.net.rng.random());
@@ -107,9 +107,9 @@ impl World {
         AccountState::genesis_row(&network, owner.public(), OPENING_BALANCE).account
     }
 
-    fn send_chain(&mut self, owner: &SigningKey) -> Result<()> {
+    fn send_chain(&mut self, owner: &SigningKey, length: usize) -> Result<()> {
         let gateway = self.net.rng.random_range(0..GATEWAYS);
-        for signed in self.sign_chain(owner, CHAIN_LENGTH)? {
+        for signed in self.sign_chain(owner, length)? {
             let call = self.prove_call(&signed)?;
             self.call_arrived(gateway, 0, Question::stray(self.net.now, gateway, call))?;
         }
@@ -147,10 +147,14 @@ impl World {
         let end = self.net.now + time;
         while self.net.now < end {
             self.run_until(self.net.now + TICK)?;
-            let up = (0..GATEWAYS).filter(|it| self.net.is_running(Node::Gateway(*it)));
-            let is_kept = |intent| up.clone().any(|it| self.gateways[it].machine.keeps(intent));
-            let lost = self.oracle.promised.open().find(|it| !is_kept(it));
-            ensure!(lost.is_none(), "at {:?} nobody has {lost:?}", self.net.now);
+            let mut lost = Vec::from_iter(self.oracle.promised.open().cloned());
+            for replica in &mut self.replicas {
+                let ids = Vec::from_iter(lost.iter().map(Intent::id));
+                let found = replica.jobs.get(&ids)?.jobs.into_iter();
+                let found = BTreeSet::from_iter(found.map(|it| it.intent));
+                lost.retain(|it| !found.contains(it.bytes()));
+            }
+            ensure!(lost.is_empty(), "at {:?} nobody has {lost:?}", self.net.now);
         }
         Ok(())
     }
@@ -173,18 +177,6 @@ impl World {
     /// With no pause between them, and no time to finish a job.
     fn roll_gateways(&mut self) -> Result<()> {
         for index in 0..GATEWAYS {
-            let latest = self.net.now + LONG;
-            self.gateways[index]
-                .machine
-                .drain(self.epoch + self.net.now);
-            while (self.gateways[index]
-                .machine
-                .figures(self.epoch + self.net.now))
-            .holds_last_copies
-            {
-                ensure!(self.net.now < latest, "gateway {index} does not stop");
-                self.watch(TICK)?;
-            }
             self.net.crash(Node::Gateway(index));
             self.restart(Node::Gateway(index))?;
         }

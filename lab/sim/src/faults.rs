@@ -32,6 +32,10 @@ impl World {
                 self.net.note(node, "blackouts");
                 nodes.into_iter().for_each(|node| self.crash(node, lasts));
             }
+            21 if rng.random_bool(0.5) => {
+                self.net.note(node, "losses of every gateway");
+                (0..self.gateways.len()).for_each(|it| self.crash(Node::Gateway(it), lasts));
+            }
             // Blocks stretch while the pool is silent.
             19 if rng.random_bool(0.5) => {
                 let provers = (0..self.provers.len()).map(Node::Prover);
@@ -219,14 +223,7 @@ impl World {
             Node::Replica(index) => self.reopen_replica(index)?,
             Node::Mirror(index) => self.mirrors[index] = Mirror::new(net.now, index, setting)?,
             Node::Gateway(index) => {
-                let mut journal = std::mem::take(&mut self.gateways[index].journal);
-                let is_kept = self.gateways[index].keeps_its_disk || setting.journal_jobs.is_some();
-                if !is_kept && net.rng.random() {
-                    net.note(node, "gateways wiped");
-                    journal.clear();
-                }
                 self.gateways[index] = Gateway::new(index, self.epoch, net, setting);
-                self.gateways[index].journal = journal;
             }
             Node::Dispatcher(index) => self.dispatchers[index] = pool::dispatcher(index, setting),
             Node::Prover(index) => self.provers[index] = Prover::new(net, setting)?,
@@ -259,10 +256,12 @@ impl World {
             0 => {
                 self.net.note(node, "replicas rolled back");
                 disk.roll_back()?;
+                self.oracle.promised.disk_was_lost(index);
             }
             1 => {
                 self.net.note(node, "replicas wiped");
                 disk.wipe()?;
+                self.oracle.promised.disk_was_lost(index);
                 let peer = self.replicas.choose(&mut self.net.rng);
                 if let Some(files) = peer.and_then(Replica::checkpoint_files) {
                     self.net.note(node, "checkpoints taken from a peer");
@@ -285,7 +284,6 @@ impl World {
         }
         self.log.members[index] = Member::after(replica.tip_taken);
         self.replicas.insert(index, replica);
-        self.rosters.remove(&index);
         if self.log.leader == Some(index) {
             self.begin_term(None);
         }

@@ -45,8 +45,6 @@ pub struct Setting {
     pub patience: Patience,
     /// As those of 0.6.0, they mark no void, and never hear that the pool is full.
     pub has_old_wallets: bool,
-    /// How many jobs fit in a gateway's journal. Such disks are small, and are never wiped.
-    pub journal_jobs: Option<usize>,
     pub provers: usize,
     /// What a dispatcher may hold. The small size is a few jobs.
     pub queue_bytes: usize,
@@ -105,7 +103,6 @@ impl Setting {
             patience: Patience::PHONE,
             has_old_wallets: false,
             datagram_keys: Vec::new(),
-            journal_jobs: None,
             provers: 2,
             queue_bytes: 2 << 30,
             resident_eras: 2,

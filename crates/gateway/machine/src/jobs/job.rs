@@ -6,16 +6,15 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tally_pool_link::Maker;
 use tally_proof::Proved;
-use tally_protocol::Reference;
+use tally_protocol::{Reference, Reservation};
 use tally_timing::PROOF;
 
 use super::Unverified;
 use crate::{
     Client,
     chain::Chain,
-    limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES, TICK},
+    limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES, ORDER_AGAIN, TICK},
     outbox::Asker,
-    peers::{CopyId, Grip},
     placed::{Placed, Slot},
 };
 
@@ -82,13 +81,25 @@ impl Stage {
     }
 }
 
-/// Whether a phone may have left the job to the gateways.
+/// Whether this gateway must see the job through, since its phone may have left.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Promise {
     None,
-    /// It waits for a peer to take a copy.
-    Uncopied,
-    Copied(CopyId),
+    /// This run keeps its reservation. Times are on the chain clock.
+    Kept {
+        until: u64,
+        /// The first end of a reservation that is built on it, if that is sooner.
+        needed_by: Option<u64>,
+    },
+    /// From the journal of release 0.6.0, and not reserved yet.
+    Inherited,
+}
+
+impl Promise {
+    pub fn kept(until: u64, needed_by: u64) -> Self {
+        let needed_by = (needed_by < until).then_some(needed_by);
+        Self::Kept { until, needed_by }
+    }
 }
 
 /// Whether a replica has said that a job's notes are unspent.
@@ -205,6 +216,8 @@ pub(crate) struct Waiter<C> {
     pub until: Option<Instant>,
     /// How long it would take to prove the job itself, if it can.
     pub own_proof: Option<Duration>,
+    /// It came while the job [owes "accepted"](Job::owes_accepted), and hears that as soon as it holds.
+    pub is_owed: bool,
 }
 
 pub(crate) struct Job<C> {
@@ -213,10 +226,10 @@ pub(crate) struct Job<C> {
     pub stage: Stage,
     pub account: Account,
     pub promise: Promise,
-    /// The segment of the journal that has it, or is about to.
-    pub segment: Option<u64>,
-    /// It holds its nonce, and peers were told so under this number.
-    pub hold: Option<(u64, Grip)>,
+    /// When the last order about it was made: for its reservation, or to contest a rival's. With its end as of then.
+    pub ordered: Option<(Instant, u64)>,
+    /// Its sender heard that it is queued, when only its reservation was missing.
+    pub owes_accepted: bool,
     /// What its children stand on.
     pub footing: Footing,
     /// A kernel or a proof has shown that the owner signed it.
@@ -225,8 +238,6 @@ pub(crate) struct Job<C> {
     pub has_pass: bool,
     /// Its callers were sent to try another gateway, and are kept if they come back.
     pub was_doubted: bool,
-    /// A call, or another peer's copy, has joined it since it came.
-    pub was_joined: bool,
     /// It has had a proof that came to nothing.
     pub was_proved: bool,
     /// A control has stopped it, so its children wait until it has committed.
@@ -234,18 +245,18 @@ pub(crate) struct Job<C> {
     /// The pool has dropped it for want of time.
     pub has_lapsed: bool,
     pub attempts: u8,
+    /// How often the pool has refused its witness since it was promised.
+    pub refusals: u8,
     pub waiters: SmallVec<[Waiter<C>; 1]>,
     pub client: Client,
     pub arrived: Instant,
+    /// The newest block that the gateway or its first caller had then.
+    pub came_at: u64,
     /// Its place in the pool's queue: when it came to the first gateway that held it.
     pub queued_since: Instant,
     /// A payment is built on this claim, and this is the payment's place.
     pub lifted_to: Option<Instant>,
-    /// On the chain clock, the first end of a promised job that is built on it.
-    pub needed_by: Option<u64>,
     pub patience_ends: Instant,
-    /// Any copy or hold that a peer was given lasts at least for the patience that ends then.
-    pub word_ends: Instant,
     pub bytes: usize,
     pub charged: Option<Allowance>,
 }
@@ -256,6 +267,7 @@ impl<C> Job<C> {
         source: Source,
         client: Client,
         [arrived, patience_ends]: [Instant; 2],
+        came_at: u64,
     ) -> Self {
         let witness_bytes = match &source {
             Source::Witness(witness) => witness.sealed.len(),
@@ -272,22 +284,21 @@ impl<C> Job<C> {
             is_owners: false,
             has_pass: false,
             was_doubted: false,
-            was_joined: false,
             was_proved: false,
             was_stopped: false,
             has_lapsed: false,
             attempts: 0,
+            refusals: 0,
             waiters: SmallVec::new(),
             client,
             arrived,
             queued_since: arrived,
             lifted_to: None,
-            needed_by: None,
+            came_at,
+            ordered: None,
+            owes_accepted: false,
             promise: Promise::None,
-            segment: None,
-            hold: None,
             patience_ends,
-            word_ends: patience_ends,
         }
     }
 
@@ -459,13 +470,9 @@ impl<C> Job<C> {
         self.promise != Promise::None
     }
 
-    pub fn grip(&self) -> Option<Grip> {
-        self.hold.map(|(_, grip)| grip)
-    }
-
-    /// A claim that no payment is built on, which gives way to one that holds its nonce.
+    /// A claim that no payment is built on, which gives way to a payment for its nonce.
     pub fn may_yield(&self) -> bool {
-        self.is_unlifted_claim() && self.grip() < Some(Grip::Firm) && !self.is_sent()
+        self.is_unlifted_claim() && !self.is_promised() && !self.is_sent()
     }
 
     /// Until its deadline or the end of its patience, whichever is first.
@@ -474,14 +481,30 @@ impl<C> Job<C> {
         to_deadline.min(self.patience_ends.duration_since(now))
     }
 
-    /// A job whose time is over needs nothing.
-    pub fn needed_by(&self, chain: &Chain) -> Option<u64> {
-        self.needed_by.filter(|it| *it > chain.tip().clock_ms)
+    /// The same moment, on the chain clock.
+    pub fn ends_at(&self, chain: &Chain, now: Instant) -> u64 {
+        let patience_ms = (self.patience_ends - now).as_millis() as u64;
+        (self.intent.deadline).min(chain.clock_ms(now).saturating_add(patience_ms))
     }
 
-    /// By more than a promise leaves to spare.
-    pub fn outlasts_its_word(&self) -> bool {
-        self.patience_ends > self.word_ends + ACCEPT_AFTER
+    /// Whether to make an order about it now, since the last has had its time or fell short. That is then noted.
+    pub fn orders_now(&mut self, chain: &Chain, now: Instant) -> bool {
+        let ends = self.ends_at(chain, now);
+        let is_due = (self.ordered)
+            .is_none_or(|(at, until)| now >= at + ORDER_AGAIN || !lasts_until(until, ends));
+        self.ordered = is_due.then_some((now, ends)).or(self.ordered);
+        is_due
+    }
+
+    pub fn needed_by(&self) -> Option<u64> {
+        match self.promise {
+            Promise::Kept { needed_by, .. } => needed_by,
+            _ => None,
+        }
+    }
+
+    pub fn came_after(&self, reservation: &Reservation) -> bool {
+        self.came_at >= reservation.granted_at
     }
 
     pub fn has_sender(&self) -> bool {
@@ -504,4 +527,9 @@ impl<C> Job<C> {
                 _ => false,
             }
     }
+}
+
+/// On the chain clock, which gateways know only roughly. A promise leaves more than this to spare.
+pub(super) fn lasts_until(end: u64, wanted: u64) -> bool {
+    end.saturating_add(ACCEPT_AFTER.as_millis() as u64) >= wanted
 }

@@ -1,24 +1,34 @@
-//! Gathers committed entries into blocks, and hands those to the ledger as it has room.
+//! Gathers committed entries into blocks, and hands those to the ledger as it has room. A ledger that
+//! keeps up is given the open block's entries too.
 
-use std::{collections::VecDeque, fmt::Display, mem, time::Duration};
+use std::{collections::VecDeque, fmt::Display, time::Duration};
 
 use tally_consensus::{Location, Position};
 use tally_protocol::Entry;
 
 use super::{ClosedBlock, Output, Replica};
+use crate::rules::Gathering;
 
 /// Blocks that may be with the ledger, or await their attestations or the archive. Each holds its
 /// entries, and the tip must stay fresh behind them.
 const MAX_UNPUBLISHED_BLOCKS: u64 = 8;
 /// Closed blocks that may wait here beyond those. Later ones wait in the log.
 const MAX_WAITING_BLOCKS: usize = 2;
+/// Fewer transactions wait for more, or for the close. They take a millisecond or two, and each step
+/// hashes the tops of the trees again.
+pub const LEAST_STEP: usize = 512;
+/// For the same reason, a block as large as the last takes at most this many steps.
+const MOST_STEPS: usize = 8;
 
 #[derive(Default)]
 pub struct Intake {
     /// The last entry that the log has delivered.
     taken: Option<Position>,
-    entries: Vec<Entry>,
-    locations: Vec<Location>,
+    gathering: Gathering,
+    /// The open block's transactions that the ledger has not been given.
+    unprepared: usize,
+    /// The transactions of the last block.
+    last_size: usize,
     waiting: VecDeque<ClosedBlock>,
     /// The height of the last block that went to the ledger.
     handed_out: u64,
@@ -42,32 +52,30 @@ impl Replica {
         location: Location,
         entry: Result<Entry, impl Display>,
     ) {
-        let intake = &mut self.intake;
-        intake.taken = Some(position);
-        if let Ok(Entry::Close(_)) = entry {
-            let bytes = intake.locations.iter().map(Location::length).sum();
-            (self.copying).handle_close(now, bytes, self.keyring.shortest_interval());
-            for place in Entry::left_out_of(&intake.entries) {
-                intake.entries.remove(place);
-                intake.locations.remove(place);
+        self.intake.taken = Some(position);
+        let entry = match entry {
+            Ok(entry) => entry,
+            // Every replica leaves out the same entry, so blocks go on.
+            Err(error) => {
+                return self.raise_alarm(format!(
+                    "a leader ordered a bad entry as {position}, which is left out: {error}"
+                ));
             }
-        }
-        match entry {
-            Ok(Entry::Close(close)) => intake.waiting.push_back(ClosedBlock {
-                entries: mem::take(&mut intake.entries),
-                locations: mem::take(&mut intake.locations),
-                close,
+        };
+        self.intake.unprepared += entry.intents().len();
+        if let Some(block) = self.intake.gathering.take(entry, location) {
+            self.intake.unprepared = 0;
+            self.intake.last_size = block.entries.iter().map(|it| it.intents().len()).sum();
+            let bytes = block.locations.iter().map(Location::length).sum();
+            (self.copying).handle_close(now, bytes, self.keyring.shortest_interval());
+            self.intake.waiting.push_back(ClosedBlock {
+                entries: block.entries,
+                locations: block.locations,
+                source: block.source,
+                close: block.close,
                 position,
                 seen_at: now,
-            }),
-            Ok(entry) => {
-                intake.entries.push(entry);
-                intake.locations.push(location);
-            }
-            // Every replica leaves out the same entry, so blocks go on.
-            Err(error) => self.raise_alarm(format!(
-                "a leader ordered a bad entry as {position}, which is left out: {error}"
-            )),
+            });
         }
     }
 
@@ -97,6 +105,12 @@ impl Replica {
         {
             self.intake.handed_out += 1;
             self.outputs.push_back(Output::Apply(block));
+        }
+        let step = self.least_step.max(self.intake.last_size / MOST_STEPS);
+        if self.intake.unprepared >= step && self.is_settled() {
+            self.intake.unprepared = 0;
+            let entries = self.intake.gathering.entries().to_vec();
+            self.outputs.push_back(Output::Prepare(entries));
         }
     }
 }
