@@ -19,7 +19,7 @@ Ten million listeners of that mix would take 390,000 packets a second, or 7,200 
 
 ## The design
 
-`machine/pings.rs` has two rules.
+`machine/pings.rs` began with two rules.
 
 1. **The period doubles after every eight pings, up to 10 s.** Any answered call, `woke` or a change of `expect_money` starts it again. It holds for a phone that expects money, and for a back end's session that has no call.
 2. **From the third late answer on, each doubles it, up to a minute,** and the phone waits 3 s longer before it dials. Each prompt answer takes one back. Two late ones are what a router that forgets both connections causes.
@@ -31,6 +31,22 @@ Ten million listeners of that mix would take 390,000 packets a second, or 7,200 
 | Answers late by up to 2.5 s: pings; dials in two minutes | 30; 3 | 3; 0 |
 
 **The price:** a till that has had no note for a minute and a half finds in 10 s, and not 3.5, that both of its connections are gone. An idle back end may send one call to a gateway that died within the last 10 s, and copies it after about 0.2 s.
+
+## A storm of pings
+
+In the scene `pings`, 50,000 listeners begin to expect money at gateways that cannot answer them all. Taps go on at half of the limit. With the two rules alone **nearly every listener was lost**:
+the gate put off the answers, each phone dropped its session 0.4 s later, and no new one could be had. So two more rules came.
+
+3. **A late session is kept until a new one has opened,** or for 9 s. The redial that a lone address already had does the racing.
+4. **From the third late answer on, the phone gives up its second subscription.**
+
+| One run each; the gate changed in between | Listening after a minute | Dials a second | Paid, in the worst 10 s |
+|---|---|---|---|
+| Rules 1 and 2 | 4,550 | 9,500 | 85% |
+| All four | 39,900 | 2,100 | 86% |
+
+**The scene is still missed.** Some new taps go unpaid in its first half minute. And a listener that has lost its session dials every 5 s and seldom gets in, so a fifth stay out.
+Growing pauses for those would mend that, but would also delay every listener's return from an outage of all gateways. A refusal of the handshake that names a pause would not. Neither is built.
 
 ## What failed
 
