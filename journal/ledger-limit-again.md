@@ -44,10 +44,19 @@ No item is worth more than a fifth, and the target needs a third. So a machine's
 
 A refused transaction came back into the lane of retries (aa722c9c), which had one turn in eight, and was refused again. One in ten of all offers was refused, so a few waited for 16 s while newer ones took 0.3. The cure belongs to the gateway's gate.
 
-## A floor that grew with the fleet
+## A floor that grows with the fleet, and stays
 
-The leader never granted a stream less than 64 KiB a block. With 54 gateways that is 85,000 transactions a second, whatever the ledgers can judge, and in the simulation narrow replicas fell to one block in 4 s.
-The floor is now 256 KiB for all streams together, and 8 KiB for each. Less would leave a gateway in debt for one batch of 64 KiB for so long that it tried another route.
+The leader never grants a stream less than 64 KiB a block. With 54 gateways that is 85,000 transactions a second, whatever the ledgers can judge, and in the simulation narrow replicas fell to one block in 4 s.
+We tried a floor of 256 KiB for all streams together, and 8 KiB for each. In the model of `tests/rules/credits.rs`, 54 gateways offered 54 MB/s in batches of 20 KB to a ledger that takes 8:
+
+| | Longest wait for a proof, s |
+|---|---|
+| The lower floor alone. Every stream is in debt at once, an empty block is proved at once, and the share leaps back to a new leader's | 5.9 |
+| No leap after a block in which a stream was in debt | 1.8 |
+| And growth counted from the share, not from one long batch | 0.67 |
+
+The last made three gateways at 10 MB/s wait 1.9 s in place of 0.44, and slowed the return after a stall of 3 s from 135 ms to 385. A slow return would cost more in a fault than the floor does in an overload, which the gateways' own windows also bound.
+So we kept the floor, and [the patch](least-credit.patch). A share below one batch needs the leader to hand out turns, not bytes.
 
 ## Signatures as one sum
 

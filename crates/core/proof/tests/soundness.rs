@@ -172,7 +172,7 @@ fn a_batch_holds_only_as_a_certified_gateway_folded_it() {
         pace: None,
     })
     .to_bytes();
-    let changed = each_with_one_bit_changed(&batch).into_iter().step_by(37);
+    let changed = each_with_one_bit_changed(&batch).step_by(37);
     let mixed = Vec::from_iter(changed.flat_map(|it| [batch.clone(), close.clone(), it]));
     let alone = (mixed.iter()).map(|it| verifier.verify_entry_bytes(it.clone()));
     assert!(alone.eq(verifier.verify_entries_bytes(mixed.clone())));

@@ -20,10 +20,6 @@ const FIRST_SHARE: u64 = 2 << 20;
 /// The first shares of all gateways together, which carry a spike of 170,000 twice over.
 const FIRST_BLOCK_BYTES: u64 = 16 << 20;
 const LEAST_SHARE: u64 = 64 << 10;
-/// Many streams share this instead, so that a slow ledger is not given more because its fleet is large.
-const LEAST_BLOCK_BYTES: u64 = 256 << 10;
-/// A gateway pays off its smallest full batch with these before it takes the wait for a broken route.
-const LEAST_SHARE_OF_MANY: u64 = 8 << 10;
 /// For all busy streams together: about 180,000 transactions.
 const MAX_BLOCK_BYTES: u64 = 64 << 20;
 
@@ -150,8 +146,7 @@ impl Admission {
                 _ => self.share.max(fitting),
             };
             let most = MAX_BLOCK_BYTES / block.busy_streams.max(1);
-            let least = LEAST_BLOCK_BYTES / self.streams.len().max(1) as u64;
-            self.share = (share.min(most)).max(least.clamp(LEAST_SHARE_OF_MANY, LEAST_SHARE));
+            self.share = share.min(most).max(LEAST_SHARE);
         }
         if self.share > before {
             self.raise_credits();

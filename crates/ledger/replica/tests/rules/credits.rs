@@ -141,13 +141,6 @@ fn offered_three_times_its_capacity_the_ledger_stays_busy_and_blocks_stay_prompt
 }
 
 #[test]
-fn a_large_fleet_gives_a_slow_ledger_no_more_than_it_can_judge() {
-    let outcome = run(|_| 8000, &[1000; 54]);
-    println!("{} {:?}", outcome.busy, outcome.longest_wait);
-    assert!(outcome.busy >= 0.9 && outcome.longest_wait < ms(700));
-}
-
-#[test]
 fn a_flood_takes_nothing_from_a_quiet_gateway_and_two_floods_get_the_same() {
     let taken = run(|_| 50_000, &[5000, 40_000, 400_000]).taken;
     assert!(taken[0] > 4990.0, "{taken:?}");
