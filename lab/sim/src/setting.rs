@@ -43,6 +43,8 @@ pub struct Setting {
     pub datagram_keys: Vec<SealingKey>,
     /// Those clients' timing.
     pub patience: Patience,
+    /// As those of 0.6.0, they mark no void, and never hear that the pool is full.
+    pub has_old_wallets: bool,
     pub provers: usize,
     /// What a dispatcher may hold. The small size is a few jobs.
     pub queue_bytes: usize,
@@ -99,6 +101,7 @@ impl Setting {
             dispatchers: DISPATCHERS,
             zones: 1,
             patience: Patience::PHONE,
+            has_old_wallets: false,
             datagram_keys: Vec::new(),
             provers: 2,
             queue_bytes: 2 << 30,

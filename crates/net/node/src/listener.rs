@@ -22,10 +22,11 @@ use socket2::{Domain, Type};
 use tally_api::{
     datagram,
     frames::{BACKGROUND_NAME, FILLER, SESSION_PROTOCOL, SPARE_NAME},
-    serve::{self, Port},
+    serve::{self, Chore, Port},
 };
 use tally_client::{
     channel::HTTP2,
+    sockets::Stream,
     wire::{HTTP2_FILLER, Socket, Wire},
 };
 use tally_protocol::PublicKey;
@@ -46,7 +47,8 @@ use crate::{
     doors::HeadStarts,
     metrics,
     places::{Place, Places},
-    threads::{self, Watcher},
+    threads::Watcher,
+    web::{TLS_HANDSHAKE, Web},
 };
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -70,9 +72,6 @@ const BACKGROUND_TURN_TIMEOUT: Duration = SLOWEST_ANSWER;
 /// A busy thread comes round only a few times a second, and a pool's provers all dial at once. So it
 /// makes this many nodes' handshakes in one round, which takes about 10 ms.
 const NODE_TURNS: usize = 32;
-/// About what a connection takes of a core up to its hello, with the head start in that, and from there on.
-const HELLO_WORK: Duration = Duration::from_micros(100);
-const HANDSHAKE_WORK: Duration = Duration::from_micros(300);
 /// Finished handshakes that the server has not picked up yet.
 const READY_QUEUE: usize = 1024;
 /// Accepting fails when file descriptors run out, and retrying at once would spin.
@@ -126,7 +125,8 @@ pub struct Caller {
 
 #[derive(Clone)]
 pub(crate) enum Admit {
-    Anyone,
+    /// Browsers too, if it has a `Web`.
+    Anyone(Option<Arc<Web>>),
     Roles(Arc<[Role]>),
 }
 
@@ -138,23 +138,19 @@ pub(crate) fn accept(
     admit: Admit,
     protocols: &[&[u8]],
 ) -> Result<mpsc::Receiver<Connection>> {
-    accept_resting(
-        listener,
-        head_starts,
-        tls,
-        admit,
-        protocols,
-        threads::rest_after,
-    )
+    accept_resting(listener, head_starts, tls, admit, protocols, |_| {
+        Duration::ZERO
+    })
 }
 
-fn accept_resting(
+/// The same, with each chore put off for as long as `rest` says.
+pub(crate) fn accept_resting(
     listener: TcpListener,
     head_starts: HeadStarts,
     tls: &Tls,
     admit: Admit,
     protocols: &[&[u8]],
-    rest: fn(Duration) -> Duration,
+    rest: impl Fn(Chore) -> Duration + Send + Sync + 'static,
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
@@ -177,7 +173,7 @@ fn accept_resting(
         room_wanted: Arc::default(),
         turns: Semaphore::new(workers * if mutual { NODE_TURNS } else { 1 }).into(),
         background_turn: Semaphore::new(1),
-        rest,
+        rest: Box::new(rest),
         head_starts,
         admit,
         tls: tls.clone(),
@@ -245,7 +241,7 @@ struct Entrance {
     /// leaves takes one core at most, and no payer's handshake waits behind it.
     background_turn: Semaphore,
     /// How long to put off more of some work.
-    rest: fn(Duration) -> Duration,
+    rest: Box<dyn Fn(Chore) -> Duration + Send + Sync>,
     head_starts: HeadStarts,
     admit: Admit,
     tls: Tls,
@@ -255,7 +251,6 @@ struct Entrance {
 }
 
 async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
-    let workers = Handle::current().metrics().num_workers() as u32;
     // Connections are dealt out among the doors in turn.
     for door in (0..usize::MAX).cycle() {
         let accepted = tokio::select! {
@@ -270,7 +265,7 @@ async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
                 continue;
             }
         };
-        let pause = entrance.rest_after(HELLO_WORK / workers);
+        let pause = entrance.rest_after(Chore::Accept);
         // Those who gave up in the queue must not take the turns of those who still wait.
         if pause.is_some() && has_hung_up(socket.as_raw_fd()) {
             continue;
@@ -284,8 +279,14 @@ async fn accept_loop(listener: TcpListener, entrance: Arc<Entrance>) {
         };
         let entrance = entrance.clone();
         tokio::spawn(async move {
-            if let Ok(1) = while_placed(&place, socket.peek(&mut [0])).await {
-                entrance.let_in(socket, address, place, door).await;
+            let mut first = [0];
+            if let Ok(1) = while_placed(&place, socket.peek(&mut first)).await
+                && socket.set_nodelay(true).is_ok()
+                && let fd = socket.as_raw_fd()
+                && let Some((socket, address, place)) =
+                    entrance.find_tls(first, socket, address, place).await
+            {
+                entrance.let_in((fd, socket), address, place, door).await;
             }
         });
         OptionFuture::from(pause).await;
@@ -309,14 +310,39 @@ fn displaced() -> io::Error {
 
 impl Entrance {
     /// Phones answer a slow gateway with new connections, which would slow it further.
-    fn rest_after(&self, work: Duration) -> Option<Sleep> {
-        let rest = (self.rest)(work);
-        (matches!(self.admit, Admit::Anyone) && !rest.is_zero()).then(|| sleep(rest))
+    fn rest_after(&self, chore: Chore) -> Option<Sleep> {
+        let rest = (self.rest)(chore);
+        (!rest.is_zero()).then(|| sleep(rest))
+    }
+
+    /// A browser's TLS is inside a WebSocket, and takes the place of whoever is behind its proxy.
+    async fn find_tls(
+        &self,
+        [first]: [u8; 1],
+        socket: TcpStream,
+        address: SocketAddr,
+        place: Place,
+    ) -> Option<(Box<dyn Stream>, SocketAddr, Place)> {
+        let web = match &self.admit {
+            Admit::Anyone(Some(web)) if first != TLS_HANDSHAKE => web,
+            _ => return Some((Box::new(socket), address, place)),
+        };
+        let (tunnel, caller) = tokio::select! {
+            upgraded = Box::pin(web.serve(socket, address)) => upgraded?,
+            () = poll_fn(|context| place.poll_displaced(context)) => return None,
+            () = self.ready.closed() => return None,
+        };
+        drop(place);
+        Some((
+            tunnel,
+            (caller, address.port()).into(),
+            self.places.take(caller)?,
+        ))
     }
 
     async fn let_in(
         self: Arc<Self>,
-        socket: TcpStream,
+        socket: (RawFd, Box<dyn Stream>),
         address: SocketAddr,
         place: Place,
         door: usize,
@@ -337,10 +363,10 @@ impl Entrance {
     /// Also returns whether the connection is a spare.
     async fn secure(
         &self,
-        socket: TcpStream,
+        (fd, socket): (RawFd, Box<dyn Stream>),
         door: usize,
     ) -> io::Result<(TlsStream<Socket>, bool)> {
-        let (fd, socket) = (socket.as_raw_fd(), Socket::new(Box::new(socket)));
+        let socket = Socket::new(socket);
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let taker = door
             .checked_rem(self.head_starts.len())
@@ -372,12 +398,11 @@ impl Entrance {
         } else {
             &self.config
         };
-        let pause = self.rest_after(HANDSHAKE_WORK);
-        if pause.is_some() && has_hung_up(fd) {
+        if has_hung_up(fd) {
             return Err(io::Error::other("the caller hung up before its turn"));
         }
         let rest = hello.into_stream(config.clone());
-        match pause {
+        match self.rest_after(Chore::Handshake) {
             Some(pause) => _ = tokio::spawn(pause.map(|()| drop(turn))),
             None => drop(turn),
         }
@@ -387,12 +412,11 @@ impl Entrance {
 
     async fn handshake(
         &self,
-        socket: TcpStream,
+        socket: (RawFd, Box<dyn Stream>),
         address: SocketAddr,
         mut place: Place,
         door: usize,
     ) -> io::Result<Connection> {
-        socket.set_nodelay(true)?;
         let start = Instant::now();
         let (stream, is_spare) = while_placed(&place, self.secure(socket, door)).await?;
         let certificate = stream

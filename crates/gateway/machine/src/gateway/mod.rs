@@ -19,7 +19,7 @@ use crate::{
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs, RESERVING_RELEASE},
-    limits::{BACKLOG, LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
+    limits::{LISTENERS_MOVED, LONG_OUTAGE, LONGEST_READ_WAIT, SILENCE, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
@@ -236,11 +236,9 @@ impl<C: Caller> Gateway<C> {
             self.offers.next_opening(),
             (self.offers.more_spare_at(self.out.now)).filter(|_| self.jobs.holds_large()),
             self.out.watches.next_interest(),
-            (self
-                .jobs
-                .orders
-                .next_bundle(self.out.lost_races.has_untold()))
-            .filter(|_| self.chain.is_some()),
+            (self.jobs.orders)
+                .next_bundle(self.out.now, self.out.lost_races.has_untold())
+                .filter(|_| self.chain.is_some()),
         ];
         others
             .into_iter()
@@ -284,10 +282,7 @@ impl<C: Caller> Gateway<C> {
         }
         self.steer();
         self.sort_waiting_calls();
-        self.intake.tick(now, self.out.reads.is_outage());
-        if self.intake.is_behind(now) {
-            self.out.backlog.prolong(now);
-        }
+        self.tick_gate(now);
         self.out.tick();
         self.fitness.compare_pools(now);
         self.out.reads.take_back(now);
@@ -349,7 +344,6 @@ impl<C: Caller> Gateway<C> {
         if let Some(output) = self.out.outputs.pop_front() {
             return Some(output);
         }
-        self.run_lanes();
         if let Some(interest) = self.out.watches.poll(now) {
             return Some(Output::Interest(interest));
         }
@@ -413,12 +407,6 @@ impl<C: Caller> Gateway<C> {
         Some(self.chain.as_ref()?.accounts.get(&key_of(account))?.nonce)
     }
 
-    fn is_full(&self, now: Instant) -> bool {
-        self.jobs.admission.has_window()
-            || self.intake.sheds_jobs()
-            || self.intake.payments_wait(now) > BACKLOG / 2
-    }
-
     /// What this gateway adds to a payment.
     fn own_delay(&self) -> Duration {
         self.replicas.own_delay() + self.feed_lag()
@@ -447,8 +435,8 @@ impl<C: Caller> Gateway<C> {
             delay: self.own_delay(),
             pool_slots: self.fitness.pool_slots(),
             shared_delay: self.shared_delay(now),
-            is_shedding: self.intake.sheds_jobs(),
-            lanes: self.intake.figures(),
+            is_shedding: self.intake.gate.sheds_jobs(now),
+            calls: self.intake.gate.totals(),
             ..self.jobs.figures()
         }
     }
@@ -459,7 +447,7 @@ impl<C: Caller> Gateway<C> {
             Blocks::Coming | Blocks::MaybeCutOff => it.extra_wait(&self.keyring),
         });
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
-        let queues = self.jobs.admission.backlog() + self.intake.payments_wait(now);
+        let queues = self.jobs.admission.backlog();
         [ledgers, pools, Some(queues)].into_iter().flatten().sum()
     }
 

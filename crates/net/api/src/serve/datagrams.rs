@@ -18,7 +18,9 @@ use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 use tokio::sync::mpsc;
 
 use super::{
-    CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, directory,
+    CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, Socket,
+    backlog::Backlog,
+    directory,
     receipts::{PaymentTime, SecondCopies},
     replays::{Freshness, SharedReplays},
 };
@@ -26,7 +28,7 @@ use crate::{
     Call, ReplyBody, Request,
     datagram::{
         self, ACKNOWLEDGEMENT_DELAY, AMPLIFICATION, FRUGAL, Kind, MAX_REQUEST_PACKETS, MAX_WAIT,
-        Opened, PACKET_BYTES, Packet, Parts, ReplyKey, SIGNAL_BYTES,
+        OBEYS_WAIT, Opened, PACKET_BYTES, PATIENT, Packet, Parts, ReplyKey, SIGNAL_BYTES,
     },
     frames::decode_call,
     pb,
@@ -66,6 +68,7 @@ pub struct DatagramServer<H, A> {
     clock: Arc<AtomicU64>,
     /// The newer generation, then the older.
     arriving: [HashMap<(A, u64), Parts>; 2],
+    backlog: Backlog,
     /// Oldest first.
     unopened: VecDeque<Sealed<A>>,
     /// So many of those, from the newest, came in this turn and have had no answer.
@@ -105,6 +108,13 @@ impl<A> Sealed<A> {
     }
 }
 
+enum Begun {
+    Payment,
+    Read(CallerId),
+    /// Its reply goes out in this turn, so it needs no acknowledgement.
+    Refused,
+}
+
 struct Exchange<A> {
     from: A,
     call: u64,
@@ -115,6 +125,8 @@ struct Exchange<A> {
     wants_directory: bool,
     request_bytes: usize,
     is_payment: bool,
+    /// At the door. A repeat or a probe then gets a second copy of the refusal, and is not opened again.
+    is_refused: bool,
 }
 
 impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
@@ -148,6 +160,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             salt: rand::random(),
             clock: Arc::default(),
             arriving: Default::default(),
+            backlog: Backlog::default(),
             unopened: VecDeque::new(),
             unacknowledged: 0,
             under_way: HashMap::new(),
@@ -164,6 +177,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
 
     /// A new request waits for [`Self::end_turn`], since several are far cheaper to open together.
     pub fn handle_packet(&mut self, now: Duration, from: A, bytes: &[u8]) {
+        self.backlog.packet_came();
         let Some(packet) = Packet::decode(bytes).filter(|it| it.kind == Kind::Request) else {
             return;
         };
@@ -189,15 +203,37 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             came: now,
         };
         if !datagram::looks_sealed(&request.bytes) {
-            self.signal(from, &packet, Kind::UseSession);
-        } else if !self.is_full(now) {
-            self.known.insert((from, request.call));
-            self.unopened.push_back(request);
-            self.unacknowledged += 1;
-        } else if !self.ask_to_wait(&request) {
-            // Silence would have its phone repeat it and open a session at once.
-            self.signal(from, &packet, Kind::Received);
+            // A door that is behind may have dropped its request, and a session would only cost it more.
+            if !self.backlog.is_crowded() {
+                self.signal(from, &packet, Kind::UseSession);
+            }
+            return;
         }
+        let is_full = self.is_full(now);
+        match self.pause_for(&request, is_full) {
+            Some(pause) => self.ask_to_wait(&request, pause),
+            None => {
+                self.known.insert((from, request.call));
+                self.unopened.push_back(request);
+                self.unacknowledged += 1;
+            }
+        }
+    }
+
+    fn pause_for(&self, request: &Sealed<A>, is_full: bool) -> Option<Duration> {
+        match request.copy & PATIENT != 0 && self.unopened.len() < MAX_UNOPENED {
+            true => (self.handler).pause_for(request.as_packet().class(), is_full),
+            false => is_full.then_some(MAX_WAIT),
+        }
+    }
+
+    /// For a door with a socket, before it ends a turn. That has `dropped` so many packets in all.
+    /// Returns the room that it is to have.
+    pub fn handle_socket(&mut self, now: Duration, has_more: bool, dropped: usize) -> usize {
+        let oldest = self.unopened.front().map_or(now, |it| it.came);
+        let wait = self.backlog.end_turn(now, has_more, dropped, oldest);
+        self.handler.waited(Socket::Datagrams, wait);
+        self.backlog.room()
     }
 
     /// Opens the oldest requests, and hands their calls to the handler. Returns whether some still wait.
@@ -205,7 +241,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         self.clock.store(now.as_millis() as u64, Relaxed);
         while let Some(stale) = (self.unopened).pop_front_if(|it| now >= it.came + UNOPENED_WAIT) {
             self.known.remove(&(stale.from, stale.call));
-            self.ask_to_wait(&stale);
+            if stale.copy & OBEYS_WAIT != 0 {
+                self.ask_to_wait(&stale, self.pause_for(&stale, true).unwrap_or(MAX_WAIT));
+            }
         }
         let first_new = (self.unopened.len()).saturating_sub(mem::take(&mut self.unacknowledged));
         let count = self.unopened.len().min(OPENED_IN_A_TURN);
@@ -217,8 +255,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
                     self.known.remove(&(request.from, request.call));
                     self.signal(request.from, &request.as_packet(), Kind::UseSession);
                 }
+                Some(Begun::Refused) => {}
                 Some(_) if place < first_new => {}
-                Some((caller, false)) if request.copy & FRUGAL != 0 => {
+                Some(Begun::Read(caller)) if request.copy & FRUGAL != 0 => {
                     self.quiet_reads
                         .push_back((now + ACKNOWLEDGEMENT_DELAY, caller));
                 }
@@ -249,7 +288,9 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         context: &mut Context<'_>,
     ) -> Poll<Vec<(A, Vec<u8>)>> {
         while let Poll::Ready(Some((caller, reply))) = self.replies.poll_recv(context) {
-            self.finish(now, caller, reply);
+            if let Some(Some(exchange)) = self.under_way.remove(&caller) {
+                self.finish(now, exchange, reply);
+            }
         }
         self.second_copies.expire(now);
         while let Some(&(due, caller)) = self.quiet_reads.front() {
@@ -306,20 +347,16 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         (self.outgoing).push((to, Packet::signal(kind, packet.call, packet.copy, 1, part)));
     }
 
-    /// Returns false for a phone that would not understand.
-    fn ask_to_wait(&mut self, request: &Sealed<A>) -> bool {
-        let wait = request.as_packet().wait(self.handler.condition(), MAX_WAIT);
-        wait.map(|it| self.outgoing.push((request.from, it)))
-            .is_some()
+    fn ask_to_wait(&mut self, request: &Sealed<A>, pause: Duration) {
+        match request.as_packet().wait(self.handler.condition(), pause) {
+            Some(wait) => self.outgoing.push((request.from, wait)),
+            // Its phone knows no such answer, and silence would have it repeat the request and open a session.
+            None => self.signal(request.from, &request.as_packet(), Kind::Received),
+        }
     }
 
-    /// Returns its caller and whether it is a payment, or `None` if no reply will be sent.
-    fn begin(
-        &mut self,
-        now: Duration,
-        sealed: &Sealed<A>,
-        opened: Opened,
-    ) -> Option<(CallerId, bool)> {
+    /// Returns `None` if no reply will be sent.
+    fn begin(&mut self, now: Duration, sealed: &Sealed<A>, opened: Opened) -> Option<Begun> {
         let (
             from,
             Opened {
@@ -338,7 +375,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         let is_payment = |it: &Request| matches!(it.call, Call::Prove { .. } | Call::Submit { .. });
         let is_payment = request.as_ref().is_ok_and(is_payment);
         let sealed_at = Duration::from_millis(id);
-        let exchange = match self.replays.admit(now, sealed_at, key.fingerprint()) {
+        let mut exchange = match self.replays.admit(now, sealed_at, key.fingerprint()) {
             Freshness::New => Some(Exchange {
                 from,
                 call: sealed.call,
@@ -349,40 +386,49 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
                 wants_directory,
                 request_bytes: datagram::size_in_packets(sealed.bytes.len()).0,
                 is_payment,
+                is_refused: false,
             }),
             // Its proof is made while the phone opens a session, and nothing sent here depends on it.
             Freshness::Unknown if is_payment => None,
             Freshness::Unknown | Freshness::Seen => return None,
         };
         let address = BuildHasherDefault::<DefaultHasher>::new().hash_one((self.salt, from));
+        let connection = ConnectionId(address | ConnectionId::DATAGRAM);
+        let admit = |it| {
+            self.handler
+                .refusal_for(connection, &it, sealed.as_packet().class())
+                .map_or(Ok(it), Err)
+        };
+        let mut request = match request.and_then(admit) {
+            Ok(request) => request,
+            Err(refusal) => {
+                self.handler.refused(&refusal);
+                let it = exchange.as_mut()?;
+                (it.is_payment, it.is_refused) = (false, true);
+                self.finish(now, exchange?, refusal.into());
+                return Some(Begun::Refused);
+            }
+        };
         let route = Arc::new(ByDatagram {
-            connection: ConnectionId(address | ConnectionId::DATAGRAM),
+            connection,
             waits_until_ms: (now + CALLER_WAITS).as_millis() as u64,
             clock: self.clock.clone(),
             replies: self.reply_sender.clone(),
         });
         let responder = Responder::new(route, Slot::new(0, 0));
-        let answer = exchange.as_ref().map(|_| (responder.caller(), is_payment));
+        let begun = exchange.as_ref().map(|_| match is_payment {
+            true => Begun::Payment,
+            false => Begun::Read(responder.caller()),
+        });
         self.under_way.insert(responder.caller(), exchange);
-        match request {
-            Ok(mut request) => {
-                if let Call::Notes { limit, .. } = &mut request.call {
-                    *limit = MOST_NOTES.min(*limit);
-                }
-                self.calls.push(Incoming { request, responder });
-            }
-            Err(refusal) => {
-                self.handler.refused(&refusal);
-                responder.refuse(refusal);
-            }
+        if let Call::Notes { limit, .. } = &mut request.call {
+            *limit = MOST_NOTES.min(*limit);
         }
-        answer
+        self.calls.push(Incoming { request, responder });
+        begun
     }
 
-    fn finish(&mut self, now: Duration, caller: CallerId, reply: ReplyBody) {
-        let Some(Some(exchange)) = self.under_way.remove(&caller) else {
-            return;
-        };
+    fn finish(&mut self, now: Duration, exchange: Exchange<A>, reply: ReplyBody) {
         let (from, call) = (exchange.from, exchange.call);
         self.known.remove(&(from, call));
         if exchange.is_payment {
@@ -418,13 +464,13 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
                 let left = allowance.checked_sub(cost(it));
                 left.inspect(|&left| allowance = left).is_some()
             });
-        let most = match exchange.is_payment {
+        let most = match exchange.is_payment || exchange.is_refused {
             true => PAYMENT_REPLY_COPIES,
             false => 1,
         };
         for (earlier, (copy, sealed)) in fitting.take(most).enumerate() {
             let packets = datagram::split(Kind::Reply, call, copy, sealed);
-            match earlier > 0 && exchange.copy & FRUGAL != 0 {
+            match earlier > 0 && (exchange.is_refused || exchange.copy & FRUGAL != 0) {
                 true => self
                     .second_copies
                     .keep(now, (from, call), packets.collect()),

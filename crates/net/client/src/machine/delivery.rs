@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tally_api::{CallBody, Cause, Refusal, ReplyBody, pb::outcome_response::Outcome};
+use tally_api::{
+    CallBody, Cause, Refusal, ReplyBody, datagram::Class, pb::outcome_response::Outcome,
+};
 use tally_timing::{RETRY_PAUSE, STALL};
 
 use super::{
@@ -159,10 +161,15 @@ impl Delivery {
     ) -> Option<ReplyBody> {
         let copy = self.copies.iter().position(|it| it.server == server);
         let (now, copy) = (servers.now(), copy.map(|at| self.copies.remove(at)));
-        if self.wait == Wait::SmallPayment
-            && matches!(&reply, ReplyBody::Refusal(it) if it.cause() == Cause::Overloaded)
-        {
-            servers.ranking.handle_shed_payment(now, server);
+        let is_payment = Class::of(&self.body) == Class::Payment;
+        match &reply {
+            ReplyBody::Refusal(it) if is_turned_away(it) => {
+                (servers.common.hush).handle_full_gateway(now, it.retry_after(), is_payment);
+                if self.wait == Wait::SmallPayment {
+                    servers.ranking.handle_shed_payment(now, server);
+                }
+            }
+            _ => servers.common.hush.handle_answer(is_payment),
         }
         match reply {
             ReplyBody::Refusal(refusal) if refusal.cause().is_local_to_server() => {
@@ -208,7 +215,10 @@ impl Delivery {
         self.failed.push(server);
         self.refusal = Some(refusal);
         self.doubt_twins(servers);
-        self.go_on(servers, Charge::Free)
+        match servers.common.hush.is_on() && !self.copies.is_empty() {
+            true => self.go_on(servers, Charge::Budget(Extra::Move)),
+            false => self.go_on(servers, Charge::Free),
+        }
     }
 
     /// Called at each check for as long as the server is silent.
@@ -382,6 +392,7 @@ impl Delivery {
         racing: bool,
         among: Among,
     ) -> Copied {
+        let hush = servers.common.hush;
         if !charge.pay(servers) {
             return Copied::OverBudget;
         }
@@ -395,6 +406,7 @@ impl Delivery {
         if is_charged {
             servers.common.budget.refund();
         }
+        servers.common.hush = hush;
         Copied::NoServer
     }
 
@@ -498,4 +510,9 @@ impl Delivery {
             ranking.paid(now, winner.server, took);
         }
     }
+}
+
+/// A payment that is queued in the pool is refused only a promise.
+fn is_turned_away(refusal: &Refusal) -> bool {
+    matches!(refusal.cause(), Cause::Overloaded | Cause::PoolFull) && !refusal.is_queued
 }

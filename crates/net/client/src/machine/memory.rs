@@ -8,6 +8,7 @@ use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP, STALL};
 use super::{
     black_hole::BlackHole,
     link::{LINGER, steady_limit},
+    pings::Pings,
 };
 
 /// Any network carries a datagram of this size, so a reply that fits shows nothing of larger ones.
@@ -56,12 +57,15 @@ pub(super) struct Memory {
     /// When a gateway was first late, if none has been heard since.
     pub silent_since: Option<Duration>,
     pub black_hole: BlackHole,
+    pub pings: Pings,
     /// From any gateway.
     pub datagram_heard_at: Option<Duration>,
     /// When a request by datagram was first missed, if none has arrived since.
     requests_missed_since: Option<Duration>,
     /// The size and number of each request that is out, and of which no gateway has said anything.
     pub unheard_requests: BTreeSet<(usize, u64)>,
+    /// What it has been told to wait, in all, since it last opened a reply.
+    pub unsealed_pauses: Duration,
     /// When a gateway last told it, and what.
     pub shared_delay: Option<(Duration, Duration)>,
     round_trip: RoundTrip,
@@ -76,9 +80,11 @@ impl Memory {
             may_meet_balancers: false,
             silent_since: None,
             black_hole: BlackHole::default(),
+            pings: Pings::default(),
             datagram_heard_at: None,
             requests_missed_since: None,
             unheard_requests: BTreeSet::new(),
+            unsealed_pauses: Duration::ZERO,
             shared_delay: None,
             least_round_trip: None,
             round_trip: RoundTrip::guess(round_trip.min(2 * SLOWEST_ROUND_TRIP)),
@@ -141,7 +147,7 @@ impl Memory {
         }
     }
 
-    /// TCP gets through. If requests do not, the phone must be free to dial on, since a frozen
+    /// TCP gets through. If requests do not, a phone of 0.6.0 feels free to dial on, though a full
     /// gateway's system takes connections too.
     pub fn connected(&mut self) {
         self.known.udp_is_sure &= !self.misses_requests();
@@ -155,6 +161,7 @@ impl Memory {
 
     pub fn got_reply(&mut self, bytes: usize) {
         (self.known.udp_is_sure, self.known.udp_blocked) = (true, false);
+        self.unsealed_pauses = Duration::ZERO;
         self.known.loses_replies &= bytes <= SMALL_DATAGRAM_BYTES;
     }
 
