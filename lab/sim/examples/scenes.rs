@@ -12,7 +12,7 @@ fn main() -> Result<()> {
             "region" => format!("{:?}", tally_sim::lose_a_region(seed)),
             "accepted" => format!("{:?}", tally_sim::leave_at_accepted(seed)),
             "backlog" => format!("{:?}", tally_sim::backlog_in_trouble(seed, false)),
-            "slow-gateway" => format!("{:?}", tally_sim::slow_gateway(seed)),
+            "slow-gateway" => format!("{:?}", tally_sim::slow_gateway(seed, false)),
             _ => bail!("the scenes are region, accepted, backlog and slow-gateway"),
         };
         println!("seed {seed}: {outcome}");
