@@ -34,3 +34,12 @@ A peak of x times for 20 s leaves 20 (x - 1) seconds of work, and half of the po
 
 The 125 s after the fall hold 60 s of new taps. So calm in time needs a backlog of at most half a deadline, from the first second, **and** those who were refused must come back behind new taps.
 The dispatcher's first refusal comes only at a whole deadline, and a ticket keeps its holder's place. To meet the target, the pool would have to fail payments that it can now prove in time. That is [a choice](pool-refuses-early.md#where-it-does-not-meet-the-target), and it stands.
+
+## A few slow taps while claims are queued
+
+[An earlier run](pool-refuses-early.md#other-loads) had taps of 1.0 to 1.1 s long after a rush, and did not trace them. Here is one of 1.22 s, from a phone with a round trip of 182 ms.
+Its claim had been queued for 24 s. It tapped just as the pool took that claim, and its payment replaced the claim, with the same nonce. The claim won.
+The wallet then read its account and its transactions, and built the payment again: four round trips and a proof.
+
+Two of the 1,080 taps from 10 s after the fall took over 0.8 s, so their p99 is well under a second. But at a scale of 25 a second has 20 taps, and its "p99" is its slowest. So one such tap fails `rush`.
+Taking the dropped claim's own state from the account's answer would save one round trip, which leaves 1.04 s. Building on the claim would save all, but hangs the payment on a job that may have been refused. Neither is built.
