@@ -18,7 +18,7 @@ const HOUR_MS: u64 = 3_600_000;
 
 /// As on new machines, where no uptime says how long they were down.
 pub fn restart_with_no_uptimes(network: &Network) {
-    let nodes = [Role::Replica, Role::Gateway]
+    let nodes = [Role::Replica, Role::Gateway, Role::Dispatcher, Role::Mirror]
         .map(|it| network.nodes_of(it))
         .concat();
     nodes.iter().for_each(|it| network.kill(*it));
