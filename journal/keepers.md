@@ -29,6 +29,24 @@ None of the turned-down options was built.
 The bulletins had three more jobs. An outage is now one in which most dispatchers answer and none has a later block. The leader says whether another gateway reaches the pool. Lost races go to every replica, and come back in slices.
 One case changed: a gateway that reaches neither a replica nor a dispatcher can no longer learn that all the others are as badly off, and sends its callers away.
 
+## Measured
+
+`workloads/surge.toml` at 3% of its rates and a quarter of its times, with `--offline-when-accepted`: 27,000 taps, two gateways, three replicas. One run each, on four cores of a machine with a load average over 100.
+The generator was late in every run, so the counts are sound and the times are not. 0.6.0 is a release build with its own generator, and the other has the tests' profile and not yet the gate.
+
+| Four wipes of a gateway, for 5 to 8 s each | 0.6.0: told `accepted` | Lost | Reservations: told `accepted` | Lost |
+|---|---|---|---|---|
+| In turn, 13 s apart | 2,482 | 0 | 10,673 | 0 |
+| In pairs, so that both are down for 1 s | 2,477 | 734 | 12,232 | 0 |
+
+The audits were clean, except in the last run, which shared its cores with other tests: there 31 payers learnt their outcomes late. In turn, 0.09% of taps went unpaid, against 0.03%, and 1.2% of proofs were wasted, against 0.4%. Neither is traced.
+
+A network of 0.6.0 was also upgraded one node at a time, by the manual, with 70 taps a second on a pool that proves 40. Each gateway's journal had 640 segments when its turn came. The first was stopped, which took the old program about 20 s, and the second was killed.
+Of 3,717 payments that heard `accepted` before and after the upgrade, none was lost. The run was valid, its audit was clean, and both journals ended empty.
+
+larch-4's script gave each gateway 1 Mbit/s to the replicas, and needed 60 large payments to be accepted before that showed. Now their jobs must first cross that link, and all 240 senders heard that they must stay. So the script can judge nothing, and
+`an_accepted_payment_passes_a_queue_for_the_log_that_forms_afterwards` replaces it.
+
 ## What it costs
 
 - `accepted` waits for a block. A job whose proof is only overdue, and not quoted as far back, hears `is_queued` after 1 s and `accepted` at its next wait.
@@ -69,6 +87,8 @@ The machine's tests gave each gateway a ledger of its own. They now share one, w
 | disks.rs | It is about reads, and is unchanged |
 
 Other tests of `accepted` now wait one block for it. On real processes, the gateways lose their disks, and a revoked gateway's payments must commit, where they were given up.
+
+The simulation's backlog had two chains of 180, and has the same 360 jobs in four, since only 64 of an account are reserved.
 
 The simulation's oracle excused any rival that was sent after the payment. It now excuses only a cancel or veto that was sent after the grant. It also demands that `accepted` is said under a block that holds the reservation,
 that no block ends that reservation without one of the stated reasons, and that some gateway runs each job 5 s after a gateway's loss and 15 s after a storm. The storm also kills every gateway at once.
