@@ -40,6 +40,9 @@ use crate::{
 const LONGEST_TURN_MS: Ms = 3;
 /// In the bulk other shards share it too, and their taps wait for this one's reactions.
 const LONGEST_TURN_IN_BULK_MS: Ms = 1;
+/// A reaction gives way to taps for no longer. Or a run that was too much for its generator would pass as
+/// valid, and the audit would blame the servers for late outcomes. An outcome takes several, and has 5 s.
+const LONGEST_DELAY_OF_A_REACTION_MS: Ms = 500;
 /// An idle shard still reports what its client has sent.
 const LONGEST_SLEEP_MS: Ms = 20;
 /// Shards take their addresses from the top, and phones from the bottom.
@@ -120,7 +123,7 @@ pub(super) struct Shard<'a> {
     worked_until: Ms,
     timers: BTreeMap<Ms, Vec<Task>>,
     /// What the bulk's phones do about answers and timeouts, with since when it is due. It gives way to taps,
-    /// so that the more work an overloaded network makes for its phones, the offered load stays the same.
+    /// so that the work which an overloaded network makes for its phones does not thin out the offered load.
     reactions: VecDeque<(Ms, Task)>,
     /// Phones' work on claims and extra reads that is due, with since when. It gives way to all else, so that a
     /// payroll's recipients do not hold up other phones in the generator.
@@ -366,12 +369,16 @@ impl<'a> Shard<'a> {
             .min()
     }
 
-    /// Does all the work of the earliest ms that has any, if it has come.
+    /// Does all the work of the earliest ms that has any, if it has come, or else a reaction that is overdue.
     fn run_earliest(&mut self) -> bool {
         self.read_clock();
         let Some(due) = self.next_due().filter(|&due| due <= self.now) else {
             return false;
         };
+        let is_overdue = |it: &(Ms, _)| it.0 + LONGEST_DELAY_OF_A_REACTION_MS < due;
+        if self.reactions.front().is_some_and(is_overdue) {
+            return self.run_reaction();
+        }
         let (began, mut tapped) = (self.now, Vec::new());
         while let Some((_, payment)) = self.taps.pop_if(|tap| tap.0 == due) {
             tapped.push(self.tap(payment, due));

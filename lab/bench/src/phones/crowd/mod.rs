@@ -34,11 +34,24 @@ use super::{
 };
 use crate::{record::LATE_TAP_MS, workload::Ms};
 
+/// A packet is taken to have come halfway through the time since the last look, but no later than this.
+/// After a stall, a phone would take a later one for its gateway's delay.
+const LATEST_ARRIVAL_MS: Ms = 2;
+
 /// An open app. Whatever is still on its way to one that has closed finds another in its place, or none.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 struct App {
     place: u32,
     serial: u32,
+}
+
+/// The way down for the packets of one call's number.
+struct Way {
+    app: App,
+    socket: Socket,
+    downlink: Ms,
+    /// How late the thread sent its last packet. The answer makes up for that, as far as it can.
+    lost: Ms,
 }
 
 struct Phone {
@@ -83,8 +96,7 @@ pub(crate) struct Crowd {
     network: Arc<Network>,
     /// `None` if the network blocks UDP.
     ports: Option<Ports>,
-    /// Whose each call's number is, with the time that its packets take to come down.
-    numbers: HashMap<u64, (App, Socket, Ms)>,
+    numbers: HashMap<u64, Way>,
     reports: mpsc::UnboundedReceiver<(App, Socket, Report)>,
     reporter: mpsc::UnboundedSender<(App, Socket, Report)>,
     /// One list for each ms from `now`, and emptied ones to use again.
@@ -173,14 +185,14 @@ impl Crowd {
         let steps = behind.min(LATE_TAP_MS);
         self.start.0 += Duration::from_millis((behind - steps).into());
         if let Some(mut ports) = self.ports.take() {
-            // On average it came halfway through the time since the last look.
-            ports.receive(|arrival| self.pass_down(arrival, steps / 2));
+            ports.receive(|arrival| self.pass_down(arrival, LATEST_ARRIVAL_MS.min(steps / 2)));
             self.ports = Some(ports);
         }
         for step in 0..=steps {
             while let Some(due) = self.events.front_mut().filter(|it| !it.is_empty()) {
                 let mut due = mem::take(due);
-                due.drain(..).for_each(|event| self.handle(event));
+                due.drain(..)
+                    .for_each(|event| self.handle(event, steps - step));
                 self.spare_lists.push(due);
             }
             if step < steps {
@@ -255,12 +267,13 @@ impl Crowd {
 
     /// It reached this machine so many ms after `now`.
     fn pass_down(&mut self, Arrival { number, packet }: Arrival, came: Ms) {
-        if let Some(&(app, socket, downlink)) = self.numbers.get(&number) {
-            self.after(came + downlink, Event::Arrive(app, socket, packet));
+        if let Some(way) = self.numbers.get(&number) {
+            let delay = came + way.downlink.saturating_sub(way.lost);
+            self.after(delay, Event::Arrive(way.app, way.socket, packet));
         }
     }
 
-    fn handle(&mut self, event: Event) {
+    fn handle(&mut self, event: Event, late: Ms) {
         let due = Some(self.now);
         match event {
             Event::Timer(app) => self.serve(app, |phone, now| {
@@ -270,6 +283,7 @@ impl Crowd {
                 }
             }),
             Event::Send(port, number, packet) => {
+                self.numbers.entry(number).and_modify(|it| it.lost = late);
                 (self.ports.iter_mut()).for_each(|it| it.send(port, number, &packet));
             }
             Event::Arrive(app, socket, None) => self.serve(app, |phone, now| {
@@ -408,7 +422,13 @@ impl Crowd {
         let uplink = phone.on.rtt_ms / 2;
         if !flow.numbers.contains(&number) {
             flow.numbers.push(number);
-            (self.numbers).insert(number, (phone.app, socket, phone.on.rtt_ms - uplink));
+            let way = Way {
+                app: phone.app,
+                socket,
+                downlink: phone.on.rtt_ms - uplink,
+                lost: 0,
+            };
+            self.numbers.insert(number, way);
         }
         for packet in packets(&mut flow.request) {
             self.after(uplink, Event::Send(flow.port, number, packet));

@@ -223,3 +223,14 @@ async fn a_stall_of_its_thread_is_not_taken_for_the_gateways_silence() {
         without_times(calm, usize::MAX)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_packet_that_a_stall_holds_back_brings_no_copy() {
+    // The request is due on the wire at 30 ms, and leaves at 78.
+    let calm = play([HOLDS, HOLDS], Links::default(), true, 200, 0..0).await;
+    let stalled = play([HOLDS, HOLDS], Links::default(), true, 200, 29..78).await;
+    assert_eq!(
+        without_times(stalled, usize::MAX),
+        without_times(calm, usize::MAX)
+    );
+}
