@@ -62,6 +62,7 @@ larch-4's script gave each gateway 1 Mbit/s to the replicas, and needed 60 large
 | Once a sender was told `is_queued`, every waiting caller was owed `accepted` | A caller that had begun to wait for the receipt earlier got `accepted` in its place | Only callers that come afterwards |
 | A rival that was held back left the pool under a new id | Its caller's timer went with the old id, so it was silent past the 1.1 s after which clients copy | It hears at once that it is queued |
 | Any sender that had waited 1 s for a grant heard `is_queued` | In the simulation, 4 of 8 seeds with 300 ms on a gateway's links missed 3 s for a receipt. The wallet's second call cost a round trip | A gateway whose rows are late stays silent. And a job that is in a batch is not reserved |
+| Any job that fitted its deadline was reserved | A wallet's first attempt lasts 5 s, and it replaces that as soon as it hears of a wait. The reservation held the replacement back, which cost two round trips and would contest the account. The storm's seed 9 missed 3 s for a receipt by it | No job within 6 s of its deadline is reserved. It would not outlast a move either |
 
 ## The tests
 

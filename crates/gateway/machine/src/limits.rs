@@ -81,6 +81,9 @@ pub const UNORDERED_BYTES: usize = 32 << 20;
 pub const ORDER_WITHIN: Duration = part(RESTART, 3, 1);
 /// An order that no block shows by then is made again. Blocks may be a second apart.
 pub const ORDER_AGAIN: Duration = part(STALL, 3, 2);
+/// A job with a closer deadline is not reserved. It would not outlast a move to another keeper, and its wallet
+/// replaces it once it hears of any wait. The reservation would then hold that replacement back.
+pub const SHORTEST_PROMISE: Duration = part(STALL, 3, 1);
 /// All gateways together adopt so many in a block, and each asks again after this long.
 pub const ADOPTED_AT_ONCE: usize = 16 << 10;
 pub const ADOPTION_PERIOD: Duration = part(TICK, 2, 1);

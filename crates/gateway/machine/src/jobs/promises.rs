@@ -21,7 +21,7 @@ use crate::{
     Caller,
     chain::Chain,
     fitness::PoolReach,
-    limits::{ACCEPT_AFTER, TICK},
+    limits::{ACCEPT_AFTER, SHORTEST_PROMISE, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
 };
@@ -102,7 +102,8 @@ impl<C: Caller> Jobs<C> {
         let is_sure = is_checked && is_in_time && has_known_era && !is_lone_claim;
         let obstacle = self.obstacle(chain, now);
         let is_accepted = is_sure && is_reserved && obstacle != Some(Obstacle::NoBlocks);
-        let may_ask = is_sure && !is_reserved && obstacle.is_none() && self.may_reserve(chain, id);
+        let may_ask =
+            is_sure && !is_reserved && obstacle.is_none() && self.may_reserve(chain, now, id);
 
         // Silence would have its sender copy it to gateways that can do no more. But one that is only held up
         // on its way has no wait to tell of, and another gateway may do better.
@@ -164,11 +165,12 @@ impl<C: Caller> Jobs<C> {
         })
     }
 
-    /// Whether the ledger has no standing reason to refuse its reservation.
-    fn may_reserve(&self, chain: &Chain, id: JobId) -> bool {
+    /// Whether its reservation would be of use, and the ledger has no standing reason to refuse it.
+    fn may_reserve(&self, chain: &Chain, now: Instant, id: JobId) -> bool {
         let (account, nonce) = self.table[id].slot();
         let depth = (chain.accounts.get(&account)).map_or(u64::MAX, |it| nonce - it.nonce);
-        depth <= MAX_RESERVATIONS_OF_ACCOUNT as u64
+        chain.time_until(now, self.table[id].intent.deadline) > SHORTEST_PROMISE
+            && depth <= MAX_RESERVATIONS_OF_ACCOUNT as u64
             && !chain.accounts.is_contested(&account)
             && (self.line(id).map(|it| &self.table[it])).all(|it| {
                 is_by_the_rules(chain, it.came_at) || chain.accounts.reserves(&it.intent).is_some()

@@ -259,3 +259,14 @@ fn a_gateway_that_has_just_started_promises_within_a_second() {
     network.run(1000);
     network.accept(0, &network.payments(1));
 }
+
+#[test]
+fn a_hurried_attempt_is_not_reserved_since_its_wallet_replaces_it() {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_millis(1500);
+    let first = world.paying(&world.first(1));
+    let hurried = world.changed(&first, |it| it.deadline = world.clock_ms() + 5000);
+    let phone = world.prove(&hurried);
+    world.run(GRANT_MS);
+    assert!(phone.is_only_queued() && world.jobs_stored == 0);
+}
