@@ -41,5 +41,13 @@ The dispatcher's first refusal comes only at a whole deadline, and a ticket keep
 Its claim had been queued for 24 s. It tapped just as the pool took that claim, and its payment replaced the claim, with the same nonce. The claim won.
 The wallet then read its account and its transactions, and built the payment again: four round trips and a proof.
 
-Two of the 1,080 taps from 10 s after the fall took over 0.8 s, so their p99 is well under a second. But at a scale of 25 a second has 20 taps, and its "p99" is its slowest. So one such tap fails `rush`.
-Taking the dropped claim's own state from the account's answer would save one round trip, which leaves 1.04 s. Building on the claim would save all, but hangs the payment on a job that may have been refused. Neither is built.
+Two of the 1,080 taps from 10 s after the fall took over 0.8 s, so their p99 is well under a second. But at a scale of 25 a second has 20 taps, and its "p99" is its slowest. So one such tap failed `rush`.
+
+| Option | Verdict |
+|---|---|
+| Judge the p99 over a hundred taps | Truer, and it passed. But it eases a test, and mends nothing |
+| Take the claim's state from the account's answer | Saves one round trip, which leaves 1.04 s |
+| Build on the claim, and do not replace it | No race, but the payment takes two proofs of a full pool |
+| **Go on waiting for the replaced claim's outcome** | Built, in `overtaken.rs`. That call is out already. Its receipt comes with the payment's `never`, so both reads are saved |
+
+A phone with a round trip of 200 ms whose claim begins just after its tap can still take about a second.

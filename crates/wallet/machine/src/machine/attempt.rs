@@ -266,6 +266,7 @@ impl Step<'_> {
                 self.suspect(positions);
                 self.work.mark_stale(self.core);
             }
+            NeverReason::NonceTaken if self.expects_claims_receipt() => wait = HICCUP,
             NeverReason::NonceTaken | NeverReason::WrongState | NeverReason::UnknownReference => {
                 self.work.mark_stale(self.core);
             }

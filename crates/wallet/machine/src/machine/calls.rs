@@ -45,6 +45,8 @@ pub(super) enum Lane {
     /// Whether the chain still holds the block at this height.
     Check(u64),
     Attempt(Serial),
+    /// The outcome of a claim that an order has replaced.
+    Overtaken,
     /// Shows a gateway an intent that lost its nonce before it was signed.
     Loss,
     /// A reference block for the device's proof.

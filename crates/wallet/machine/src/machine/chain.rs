@@ -174,6 +174,7 @@ pub(super) struct Chain {
     pub order_is_next: bool,
     /// The nonce of the last claim that did, which it may yet take.
     pub raced_nonce: u64,
+    pub raced_built_at: Time,
     /// Races for a nonce that another device has won since this one last did, and when the first began.
     pub outrun: u32,
     pub outrun_at: Time,

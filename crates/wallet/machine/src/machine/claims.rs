@@ -336,7 +336,9 @@ impl Step<'_> {
         };
         let wants_to_race = self.wants_to_void() || self.race_deadline().is_some();
         if held_up || (wants_to_race && may_go_first()) {
-            self.drop_attempts(claim.serial);
+            let serial = claim.serial;
+            self.keep_waiting_for_claim(serial);
+            self.drop_attempts(serial);
             self.work.chain.order_is_next = true;
             self.work.chain.raced_nonce = before.nonce + 1;
         } else if outgrown() {

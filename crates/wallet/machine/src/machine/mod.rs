@@ -38,6 +38,7 @@ mod lost_addresses;
 mod mailbox;
 mod notes;
 mod orders;
+mod overtaken;
 mod passing;
 mod paths;
 mod plan;

@@ -49,7 +49,7 @@ impl Step<'_> {
     }
 
     /// `None` if these keys cannot read the record, which stops the wallet.
-    fn open(
+    pub fn open(
         &mut self,
         intent: Intent,
         receipt: CheckedReceipt,

@@ -229,6 +229,7 @@ impl<'a> Step<'a> {
             Lane::Probe => self.probe_answer(answer.try_into()?),
             Lane::Check(height) => self.check_answer(height, question, answer.try_into()?),
             Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),
+            Lane::Overtaken => self.overtaken_answer(question, answer.try_into()?),
             Lane::Loss => Ok(()),
             Lane::Reference(serial) => self.reference_answer(serial, question, answer),
         }
@@ -243,7 +244,7 @@ impl<'a> Step<'a> {
             Lane::Attempt(serial) | Lane::Reference(serial)
                 if self.work.chain.get(serial).is_none() => {}
             Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
-            Lane::Probe | Lane::Loss => {}
+            Lane::Probe | Lane::Loss | Lane::Overtaken => {}
             Lane::Check(height) => match self.check_refused(height, &refusal) {
                 Some(call) => self.retry(Question { call, ..question }, &refusal),
                 None => return,
@@ -371,6 +372,9 @@ impl<'a> Step<'a> {
     }
 
     fn drop_needless_calls(&mut self) {
+        if self.work.orders.is_empty() || self.core.nonce() >= self.work.chain.raced_nonce {
+            self.work.calls.cancel(Lane::Overtaken);
+        }
         if self.work.orders.is_empty() && !self.core.notes.has_due() {
             if !self.work.mailbox.claiming_late {
                 self.work.calls.cancel(Lane::Paths);

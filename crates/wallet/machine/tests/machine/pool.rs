@@ -172,6 +172,25 @@ fn a_payment_overtakes_a_claim_that_the_pool_holds_whichever_then_commits() {
 }
 
 #[test]
+fn a_payment_that_loses_to_the_claim_that_it_overtook_is_built_again_with_no_read() {
+    let mut world = World::new();
+    let (mut payer, mut payee) = (world.device(0), world.device(1));
+    world.pay(&mut payer, "in", payee.address(), 5);
+    world.chain.pool_wait = Some(60 * SECOND);
+    payee.claim();
+    world.run(1, &mut [&mut payee]);
+    let before = payee.calls().len();
+    world.tap(&mut payee, "out", payer.address(), 1);
+    world.exchange(&mut payee);
+    world.chain.pool_wait = None;
+    world.run(2, &mut [&mut payee]);
+    assert!(matches!(payee.outcome("out"), Some(Ok(_))));
+    assert_eq!(world.chain.committed().count(), 3);
+    let is_read = |it: &&Call| matches!(it, Call::Account(_) | Call::Transactions { .. });
+    assert_eq!(payee.calls()[before..].iter().copied().find(is_read), None);
+}
+
+#[test]
 fn a_payment_is_not_called_accepted_until_the_claim_that_it_replaces_would_have_shown() {
     for claim_was_sent in [true, false] {
         let mut world = World::new();
