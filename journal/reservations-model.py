@@ -32,7 +32,9 @@ INTENTS = {
     "D2": Intent(2, "c", "f", "claim"),
     "X2": Intent(2, "a", "g", "nothing"),
 }
-PARENT = {k: next((p for p in INTENTS if INTENTS[p].new == v.old), None) for k, v in INTENTS.items()}
+PARENT = {
+    k: next((p for p in INTENTS if INTENTS[p].new == v.old), None) for k, v in INTENTS.items()
+}
 RULES = """judge_by_kind judge_by_reference earlier_rival_waits tip_reaches_reference grant_needs_free
 grant_needs_parent say_after_grant store_on_majority order_by keep_reserved adopt keeper_fetches
 repeat_only_raises say_after_raise parents_last_as_long release_by_all_stores
@@ -128,7 +130,9 @@ class World:
             ):
                 held[it.nonce] = Reservation(k, len(self.blocks), run, until)
         elif order[0] == "release" and (x := held.get(order[1])):
-            if x.keeper == order[3] and (x.granted_at == order[2] or not self.on("release_names_grant")):
+            if x.keeper == order[3] and (
+                x.granted_at == order[2] or not self.on("release_names_grant")
+            ):
                 b.reserved = {n: it for n, it in held.items() if n < order[1]}
         elif order[0] == "adopt":
             for nonce, x in held.items():
@@ -136,7 +140,9 @@ class World:
 
     def close(self, elapsed: int = 1) -> None:
         last = self.blocks[-1]
-        b = replace(last, clock=last.clock + elapsed, reserved=dict(last.reserved), won=dict(last.won))
+        b = replace(
+            last, clock=last.clock + elapsed, reserved=dict(last.reserved), won=dict(last.won)
+        )
         for entry in self.log:
             if entry[0] == "tx":
                 self.judge(b, last.reserved, entry)
@@ -151,7 +157,9 @@ class World:
         self.log.clear()
         self.blocks.append(b)
         named = {x.intent for x in b.reserved.values()} if self.on("keep_reserved") else set()
-        self.stores = [{k: by for k, by in it.items() if by >= b.clock or k in named} for it in self.stores]
+        self.stores = [
+            {k: by for k, by in it.items() if by >= b.clock or k in named} for it in self.stores
+        ]
 
     def take(self, g: Gateway, k: str, until: int, has_caller: bool) -> None:
         until = min(until, self.deadline[k])
@@ -162,7 +170,9 @@ class World:
         b, job, it = self.blocks[g.tip], g.jobs[k], INTENTS[k]
         x = b.reserved.get(it.nonce)
         is_kept = x is not None and (x.intent, x.keeper) == (k, g.run)
-        is_stopped = k == "C" and b.is_note_spent or b.is_frozen and not self.on("freeze_only_delays")
+        is_stopped = (
+            k == "C" and b.is_note_spent or b.is_frozen and not self.on("freeze_only_delays")
+        )
         is_overtaken = it.nonce <= b.nonce or it.nonce == b.nonce + 1 and it.old != b.state
         if is_stopped or is_overtaken or b.clock > job.until:
             if x and is_kept and is_stopped:
@@ -175,7 +185,9 @@ class World:
         until = min(job.until, *(self.deadline[q] for q in line))
         if x and x.intent == k and it.kind == "pay" and job.has_caller:
             lasts = self.on("parents_last_as_long")
-            times = [b.reserved[INTENTS[q].nonce].until for q in line if INTENTS[q].nonce in b.reserved]
+            times = [
+                b.reserved[INTENTS[q].nonce].until for q in line if INTENTS[q].nonce in b.reserved
+            ]
             if min(times if lasts else times[-1:]) >= until or not self.on("say_after_raise"):
                 self.say(b, line, until)
         if is_calm or self.rng.random() < self.slowness:
@@ -216,10 +228,20 @@ class World:
     def see(self, g: Gateway) -> None:
         g.tip = min(g.tip + self.rng.choice([1, 9]), len(self.blocks) - 1)
         for nonce, x in self.blocks[g.tip].reserved.items():
-            if x.keeper != g.run or x.intent in g.jobs and not self.on("keeper_goes_by_reservation"):
+            if (
+                x.keeper != g.run
+                or x.intent in g.jobs
+                and not self.on("keeper_goes_by_reservation")
+            ):
                 continue
-            asked = self.stores if self.on("release_by_all_stores") else self.rng.sample(self.stores, 3)
-            if x.intent in g.jobs or any(x.intent in it for it in asked) and self.on("keeper_fetches"):
+            asked = (
+                self.stores if self.on("release_by_all_stores") else self.rng.sample(self.stores, 3)
+            )
+            if (
+                x.intent in g.jobs
+                or any(x.intent in it for it in asked)
+                and self.on("keeper_fetches")
+            ):
                 self.take(g, x.intent, x.until, has_caller=False)
             else:
                 g.out.append(("release", nonce, x.granted_at, g.run))
@@ -257,7 +279,9 @@ class World:
         elif 0.78 < roll < 0.93:
             self.see(g)
         elif 0.93 < roll < 0.938:
-            self.log.append(rng.choice([("freeze", not self.blocks[-1].is_frozen)] * 5 + [("spend",)]))
+            self.log.append(
+                rng.choice([("freeze", not self.blocks[-1].is_frozen)] * 5 + [("spend",)])
+            )
         elif 0.938 < roll < 0.9385:
             self.resume()
         elif 0.94 < roll < 0.955:
@@ -283,7 +307,9 @@ class World:
             for g in self.gateways:
                 g.tip = len(self.blocks) - 1
                 self.see(g)
-                self.adopt(g, [x.keeper for x in self.blocks[-1].reserved.values() if x.keeper not in live])
+                self.adopt(
+                    g, [x.keeper for x in self.blocks[-1].reserved.values() if x.keeper not in live]
+                )
                 for k in sorted(g.jobs, key=lambda k: INTENTS[k].nonce):
                     self.work(g, k, is_calm=True)
                 self.log, g.out = self.log + g.out, []

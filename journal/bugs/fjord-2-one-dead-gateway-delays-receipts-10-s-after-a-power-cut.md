@@ -1,4 +1,4 @@
-# fjord-2: after every machine restarts, one gateway that stays down delays all receipts by 10 s (open)
+# fjord-2: after every machine restarts, one gateway that stays down delays all receipts by 10 s
 
 **Found by** a model that tested the fixes to gateways and the chain clock. Its report comes first.
 
@@ -14,4 +14,6 @@ Rank 3. New in 5c82bd75. **9177c209 does not have it** (1.3 s).
 
 ## What became of it
 
-The wait is what saves accepted payments in juniper-4, which is the worse bug, so it stays. [No bound saves them all](juniper-4-clock-leaps-past-accepted-payments-if-gateways-reconnect-seconds-late.md#what-no-design-can-remove), but one that kept the 5 s would lose those of a gateway that calls 5 to 10 s late. [The known issues](../../docs/known-issues.md) lead to its test.
+The wait is what saves accepted payments in juniper-4, which is the worse bug, so it stays. [No bound saves them all](juniper-4-clock-leaps-past-accepted-payments-if-gateways-reconnect-seconds-late.md#what-no-design-can-remove), but one that kept the 5 s would lose those of a gateway that calls 5 to 10 s late.
+
+Since 0.7.0 the ledger knows whether any promise stands, and [waits only 1 s if none does](../vouching.md).

@@ -1,6 +1,6 @@
 # juniper-4: the clock leapt past accepted payments when the gateways reconnected seconds late
 
-**This is fixed for a gateway that calls within 10 s of the first. It is open if only a dispatcher or a mirror ran through the outage.**
+**This is fixed for a node that calls within 10 s of the first gateway. Since 0.7.0 [dispatchers and mirrors count too](../vouching.md).**
 
 ## Found by
 
@@ -44,13 +44,12 @@ Every disk, clock and message that the leader can see is the same in both, so it
 The brief forbids the second. What is left is to give up the bound, so that one lost gateway stops all payments until an operator acts, or to change what a released header means.
 The 10 s are only the choice of that bound. They are longer than the 5 s that are promised, which is [fjord-2](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md).
 
-## What is open
+## What 0.6.0 left open
 
 The argument needs every machine that kept running to be out of reach. The limit was once stated for gateways alone, which claimed too much: a dispatcher or a mirror follows the blocks too, and nobody asks it.
 With the dispatchers running, and every replica's and gateway's machine restarted within seconds, all 28 accepted payments expired. With the gateways running as well, all 28 committed.
 
-A dispatcher could report its last block's age as a gateway does, to be checked against the date in the same way. The leader would have to wait for dispatchers too, so one that is lost would bring fjord-2's delay. That was not built.
-[The known issues](../../docs/known-issues.md) lead to its test.
+A dispatcher could report its last block's age as a gateway does, to be checked against the date in the same way. The leader would have to wait for dispatchers too, so one that is lost would bring fjord-2's delay. It was built for 0.7.0, and is tested by `a_reservation_outlives_a_restart_of_every_machine_but_the_dispatchers`.
 
 ## Test
 

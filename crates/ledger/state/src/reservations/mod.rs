@@ -19,7 +19,7 @@ use tally_protocol::{
 
 use self::{sorted_set::SortedSet, table::Table};
 
-/// Of reservations, and of the accounts that have one or are contested. They take about 600 MB.
+/// Of reservations, and of the accounts that have one or are contested. They take about 1 GB.
 pub const MAX_RESERVATIONS: usize = 2_000_000;
 /// The accounts that one block clears of expired reservations, and the reservations that it lets gateways
 /// adopt. After a leap of the clock, all at once would hold up that block for seconds.
