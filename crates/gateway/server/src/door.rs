@@ -1,21 +1,32 @@
-//! What a door does with its calls: it hashes their intents, and hands them to the table in batches.
+//! What a door does with its calls: it asks the gate, hashes their intents, and hands them to the table.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tally_api::{
     Cause, Refusal, Request,
     datagram::Condition,
     pb,
-    serve::{ConnectionId, Handler, Incoming, Responder},
+    serve::{Chore, Class, ConnectionId, Handler, Incoming, Responder, Socket},
 };
-use tally_gateway_machine::{Caller, Client, Decoded, Figures, Gate, limits::SHED_PAUSE};
+use tally_gateway_machine::{Caller, Client, Decoded, Figures, Gate};
 use tally_protocol::Keyring;
-use tokio::sync::watch;
+use tally_timing::RETRY_PAUSE;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
-use crate::{
-    metrics::Metrics,
-    unseen::{Kind, Line, Unseen},
-};
+use crate::metrics::Metrics;
+
+/// The gate keeps far fewer on their way to the table, unless that has stopped.
+const UNSEEN_CALLS: usize = 128 << 10;
+
+/// Calls that came together.
+pub(crate) struct Calls {
+    pub calls: Vec<(Client, Decoded, Wallet)>,
+    pub came: Instant,
+    _room: OwnedSemaphorePermit,
+}
 
 pub(crate) struct Wallet(pub Responder);
 
@@ -28,8 +39,8 @@ impl Caller for Wallet {
 pub(crate) struct Door {
     keyring: Keyring,
     gate: Arc<Gate>,
-    /// By kind.
-    lines: [Line; 3],
+    table: mpsc::UnboundedSender<Calls>,
+    room: Arc<Semaphore>,
     metrics: Arc<Metrics>,
     figures: watch::Receiver<Figures>,
     directory: Vec<pb::Gateway>,
@@ -42,41 +53,18 @@ impl Door {
         gate: Arc<Gate>,
         figures: watch::Receiver<Figures>,
         metrics: Arc<Metrics>,
-    ) -> (Arc<Self>, Unseen) {
-        let (lines, calls) = Unseen::new();
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
+        let (table, calls) = mpsc::unbounded_channel();
         let door = Self {
             keyring,
             figures,
             directory,
             gate,
-            lines,
+            table,
+            room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
             metrics,
         };
         (Arc::new(door), calls)
-    }
-
-    fn pass_on(&self, line: &Line, incoming: Vec<Incoming>) {
-        let Some(room) = line.reserve(incoming.len()) else {
-            let why = "calls are coming faster than this gateway can take them";
-            let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE);
-            return (incoming.into_iter())
-                .for_each(|it| self.refuse(it.responder, refusal.clone()));
-        };
-        let mut calls = Vec::with_capacity(incoming.len());
-        for Incoming { request, responder } in incoming {
-            let connection = responder.connection();
-            let client = match connection.is_datagram() {
-                true => Client::Datagram(connection.0),
-                false => Client::Connection(connection.0),
-            };
-            match Decoded::new(&self.keyring.network(), request, responder.version()) {
-                Ok(call) => calls.push((client, call, Wallet(responder))),
-                Err(refusal) => self.refuse(responder, refusal),
-            }
-        }
-        if !calls.is_empty() {
-            line.send(calls, room);
-        }
     }
 
     fn refuse(&self, responder: Responder, refusal: Refusal) {
@@ -86,21 +74,44 @@ impl Door {
 }
 
 impl Handler for Door {
-    /// Far more than the table is given in a turn, so that a flood waits in the lanes, where it can be
-    /// ranked and shed, and not in its socket.
-    const CALLS_PER_TURN: u32 = 4096;
+    /// So a session's flood meets the gate, and does not wait in its socket.
+    const CALLS_PER_TURN: u32 = 1024;
 
-    fn refusal_for(&self, connection: ConnectionId, request: &Request) -> Option<Refusal> {
-        (self.gate).refusal_for(Client::Connection(connection.0), &request.call)
+    fn refusal_for(&self, from: ConnectionId, request: &Request, class: Class) -> Option<Refusal> {
+        (self.gate).refusal_for_class(Instant::now(), from.into(), &request.call, class)
+    }
+
+    fn pause_for(&self, class: Class, is_full: bool) -> Option<Duration> {
+        self.gate.pause_for(Instant::now(), class, is_full)
+    }
+
+    fn delay_for(&self, chore: Chore) -> Duration {
+        self.gate.delay_for(Instant::now(), chore)
+    }
+
+    fn waited(&self, socket: Socket, wait: Duration) {
+        self.gate.waited(socket.into(), wait);
     }
 
     fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
-        let mut by_kind = Kind::ALL.map(|_| Vec::new());
-        for call in incoming {
-            by_kind[Kind::of(&call.request.call) as usize].push(call);
+        let Ok(room) = (self.room.clone()).try_acquire_many_owned(incoming.len() as u32) else {
+            let why = "calls are coming faster than this gateway can take them";
+            let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(RETRY_PAUSE);
+            return (incoming.into_iter())
+                .for_each(|it| self.refuse(it.responder, refusal.clone()));
+        };
+        let mut calls = Vec::with_capacity(incoming.len());
+        for Incoming { request, responder } in incoming {
+            match Decoded::new(&self.keyring.network(), request, responder.version()) {
+                Ok(call) => calls.push((responder.connection().into(), call, Wallet(responder))),
+                Err(refusal) => self.refuse(responder, refusal),
+            }
         }
-        let batches = self.lines.iter().zip(by_kind);
-        (batches.filter(|it| !it.1.is_empty())).for_each(|(line, calls)| self.pass_on(line, calls));
+        _ = self.table.send(Calls {
+            calls,
+            came: Instant::now(),
+            _room: room,
+        });
     }
 
     fn condition(&self) -> Condition {
@@ -134,21 +145,14 @@ mod tests {
         serve::DatagramServer,
     };
     use tally_node::Peer;
-    use tally_protocol::{
-        AccountId,
-        hpke::SealingSecret,
-        testing::{TestNetwork, opening_fields},
-    };
+    use tally_protocol::{hpke::SealingSecret, testing::TestNetwork};
 
     use super::*;
-    use crate::{
-        traces::Traces,
-        unseen::{self, UNSEEN_CALLS},
-    };
+    use crate::traces::Traces;
 
     struct Porch {
         door: Arc<Door>,
-        table: Unseen,
+        table: mpsc::UnboundedReceiver<Calls>,
         server: DatagramServer<Door, ()>,
         calls: u64,
     }
@@ -199,46 +203,16 @@ mod tests {
     #[tokio::test]
     async fn a_call_that_finds_the_queue_full_is_refused_and_the_table_makes_room_by_taking() {
         let mut it = Porch::new();
-        let reads = &it.door.lines[unseen::Kind::Read as usize];
-        let _others = reads.reserve(UNSEEN_CALLS - 1).unwrap();
+        let _others = (it.door.room.clone()).try_acquire_many_owned(UNSEEN_CALLS as u32 - 1);
         assert_eq!(it.ask(Call::TIP).await, None);
         let Some(ReplyBody::Refusal(refusal)) = it.ask(Call::TIP).await else {
             panic!("the second call was not refused");
         };
         assert_eq!(refusal.cause(), Cause::Overloaded);
-        assert_eq!(u128::from(refusal.retry_after_ms), SHED_PAUSE.as_millis());
-        assert_eq!(it.table.take().unwrap().len(), 1);
+        assert_eq!(u128::from(refusal.retry_after_ms), RETRY_PAUSE.as_millis());
+        assert_eq!(it.table.try_recv().unwrap().calls.len(), 1);
         assert!(it.table.is_empty());
         assert_eq!(it.ask(Call::TIP).await, None);
-        assert_eq!(it.table.take().unwrap().len(), 1);
-    }
-
-    #[tokio::test]
-    async fn payments_pass_the_reads_and_questions_that_came_before_them_and_starve_neither() {
-        let mut it = Porch::new();
-        let intent = opening_fields(AccountId([1; 32])).encode(&it.door.keyring.network());
-        let intent = intent.unwrap().bytes().clone();
-        let question = Call::Outcome {
-            intent: intent.clone(),
-            wait_ms: 0,
-        };
-        let payment = Call::Prove {
-            intent,
-            sealed_witness: vec![0; 100].into(),
-            ticket: Default::default(),
-            own_proof_ms: 0,
-            anchor_height: None,
-            patience_ms: 0,
-        };
-        for call in [Call::TIP, question, payment] {
-            for _ in 0..40 {
-                assert_eq!(it.ask(call.clone()).await, None);
-            }
-        }
-        (0..40).for_each(|_| drop(it.table.take()));
-        let has_left = |(line, left): (&Line, usize)| {
-            [0, 1].map(|more| line.reserve(UNSEEN_CALLS - left + more).is_some()) == [true, false]
-        };
-        assert!(it.door.lines.iter().zip([8, 36, 36]).all(has_left));
+        assert_eq!(it.table.try_recv().unwrap().calls.len(), 1);
     }
 }

@@ -30,6 +30,7 @@ pub mod threads;
 mod tls;
 mod vouching;
 mod warm_channel;
+mod web;
 pub mod witness;
 
 pub use certificates::{CertificateAuthority, Terms};

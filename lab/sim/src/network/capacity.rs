@@ -56,6 +56,10 @@ pub struct Hardware {
     /// Datagrams that it has been sent, and those of them or of its own that found no room.
     pub datagrams: usize,
     pub dropped: usize,
+    /// Its door may ask for less than its capacity has.
+    pub socket_bytes: usize,
+    /// Those that its cores have made, and its door has yet to hear of.
+    pub handshakes: usize,
 }
 
 impl Hardware {
@@ -84,6 +88,8 @@ impl Network {
             sent_bytes: BTreeMap::new(),
             datagrams: 0,
             dropped: 0,
+            socket_bytes: usize::MAX,
+            handshakes: 0,
         });
         it.capacity = capacity;
         (it.stations.iter_mut().zip(buffers)).for_each(|(it, buffer)| it.buffer = buffer);
@@ -99,6 +105,35 @@ impl Network {
             .get(&node)
             .map(|it| &it.stations[Stage::Cores as usize]);
         cores.is_some_and(|it| it.bytes_in((None, Kind::Datagram)) > 0)
+    }
+
+    /// For how long that kind of message has always been waiting for the node's cores.
+    pub fn behind(&self, node: Node, kind: Kind) -> Duration {
+        let cores =
+            |it: &Hardware| it.stations[Stage::Cores as usize].behind(self.now, (None, kind));
+        self.hardware.get(&node).map_or(Duration::ZERO, cores)
+    }
+
+    /// Has the thread that takes that kind of message spend so much more on a call, before its next one.
+    pub fn spend(&mut self, node: Node, kind: Kind, cpu: Duration) {
+        if let Some(it) = self.hardware.get_mut(&node) {
+            let takes = (cpu * self.scale as u32).div_f64(it.capacity.cores);
+            it.stations[Stage::Cores as usize].spend(self.now, (None, kind), takes);
+        }
+    }
+
+    /// The node's cores take no message of that kind for so long.
+    pub fn put_off(&mut self, node: Node, kind: Kind, time: Duration) {
+        let hold = move |net: &mut Self, is_held| {
+            let it = net.hardware.get_mut(&node).expect("it has cores");
+            it.stations[Stage::Cores as usize].hold((None, kind), is_held);
+            net.serve(node, Stage::Cores);
+        };
+        hold(self, true);
+        self.after(node, time, move |world| {
+            hold(&mut world.net, false);
+            Ok(())
+        });
     }
 
     /// Whether a stream's writer may go on.
@@ -133,7 +168,7 @@ impl Network {
             bytes: 0,
             item: delivery,
         };
-        it.stations[Stage::Cores as usize].push((None, Kind::Local), job);
+        it.stations[Stage::Cores as usize].push(self.now, (None, Kind::Local), job);
         self.serve(node, Stage::Cores);
     }
 
@@ -159,7 +194,7 @@ impl Network {
             Stage::Cores => (
                 cost.cpu.div_f64(capacity.cores),
                 cost.bytes + cost.packets * PACKET_RECORD_BYTES,
-                capacity.socket_bytes,
+                capacity.socket_bytes.min(it.socket_bytes),
             ),
             Stage::WayOut | Stage::WayIn => {
                 let by_packets = cost.packets as f64 / capacity.packets_a_second;
@@ -184,7 +219,7 @@ impl Network {
             *it.sent_bytes.entry(message.kind).or_default() += cost.bytes;
         }
         let item = delivery;
-        station.push(line, Job { takes, bytes, item });
+        station.push(self.now, line, Job { takes, bytes, item });
         self.serve(node, stage);
         None
     }
@@ -200,6 +235,12 @@ impl Network {
                     .extend(station.next_turn().map(|at| (at, node, stage)));
                 return;
             };
+            if stage == Stage::Cores && delivery.message.kind == Kind::Handshake {
+                self.hardware
+                    .get_mut(&node)
+                    .expect("it has cores")
+                    .handshakes += 1;
+            }
             match stage {
                 Stage::WayOut => self.travel(at, delivery),
                 Stage::WayIn | Stage::Cores => {
