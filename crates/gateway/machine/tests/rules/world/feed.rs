@@ -35,7 +35,9 @@ impl State for View {
 
     fn reservations(&self, keys: &[AccountKey]) -> Vec<Arc<AccountReservations>> {
         let all = &self.0.borrow().2;
-        keys.iter().filter_map(|it| all.of(it).cloned()).collect()
+        keys.iter()
+            .filter_map(|it| all.of(it).map(Arc::new))
+            .collect()
     }
 
     fn kept_by(&self, run: Run) -> Vec<AccountKey> {
