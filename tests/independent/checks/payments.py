@@ -31,6 +31,23 @@ def check_forgeries(
             findings.add(Check.ACCEPTED_IS_TRUE, f"{each}: {attempt.forgery}")
 
 
+def check_overtakers(
+    genesis: Genesis,
+    chain: Chain,
+    built: dict[bytes, Attempt],
+    exchanges: list[Decoded],
+    findings: Findings,
+) -> None:
+    """Only a payment that waited for the pool has a reservation, and so beats an earlier rival."""
+    overtakers = chain.overtakers.keys() & built.keys()
+    for each in exchanges if overtakers else []:
+        has_waited = each.reply.outcome.HasField("accepted") or each.reply.refusal.is_queued
+        if each.asked == "prove" and (has_waited or each.answered is None):
+            overtakers.discard(intent_id(genesis.network, each.intent))
+    for name in overtakers:
+        findings.add(Check.FIRST_WINS, chain.overtakers[name])
+
+
 def check_passes(exchanges: list[Decoded], findings: Findings) -> None:
     counts: Counter[str] = Counter()
     for each in exchanges:
@@ -63,6 +80,7 @@ def check_payments(
             findings.add(Check.ALL_END, f"{transaction.hex()} ({attempt.scenario})")
 
     check_forgeries(genesis, chain, built, exchanges, findings)
+    check_overtakers(genesis, chain, built, exchanges, findings)
 
     paid: dict[str, bytes] = {}
     balances: dict[bytes, int] = {}

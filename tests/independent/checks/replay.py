@@ -65,6 +65,8 @@ class Chain:
     spent: dict[bytes, int] = field(default_factory=dict)
     committed: dict[bytes, Committed] = field(default_factory=dict)
     rejected: set[bytes] = field(default_factory=set)
+    overtakers: dict[bytes, str] = field(default_factory=dict)
+    """Each intent that took its nonce after a sound rival was rejected, and that rejection."""
     accounts: defaultdict[bytes, list[Committed]] = field(default_factory=lambda: defaultdict(list))
     mailboxes: defaultdict[bytes, dict[int, Output]] = field(
         default_factory=lambda: defaultdict(dict)
@@ -100,6 +102,7 @@ class Replay:
         self.register = Register()
         self.rejected: Counter[str] = Counter()
         self.in_last_block = 0
+        self.held_back: dict[tuple[bytes, int], dict[bytes, str]] = {}
         self.upgrades = [(self.genesis.header.version, 0)]
         self.restored_ms = 0
         self.accounts = {
@@ -189,7 +192,8 @@ class Replay:
             if broken:
                 self.rejected[broken[0].name] += 1
             else:
-                self.findings.add(Check.FIRST_WINS, f"{transaction.hex()} in block {block.height}")
+                rivals = self.held_back.setdefault((intent.account, intent.nonce), {})
+                rivals[transaction] = f"{transaction.hex()} in block {block.height}"
 
     def obey(self, block: OpenBlock, directive: Directive) -> None:
         if directive.kind == REVOKE:
@@ -270,6 +274,11 @@ class Replay:
 
     def accept(self, block: OpenBlock, transaction: bytes, intent: Intent) -> None:
         chain, height = self.chain, block.height
+        for rejected, where in self.held_back.pop((intent.account, intent.nonce), {}).items():
+            if rejected == transaction:
+                self.findings.add(Check.FIRST_WINS, where)
+            else:
+                chain.overtakers[transaction] = where
         if intent.account in self.setting.accounts:
             if transaction in chain.committed:
                 self.findings.add(Check.TRANSACTION_ONCE, f"{transaction.hex()} in block {height}")
@@ -309,6 +318,9 @@ def replay(
     for block in blocks:
         roots.add_block(*replayed.add_block(block))
     roots.finish()
+    for rivals in replayed.held_back.values():
+        for where in rivals.values():
+            findings.add(Check.FIRST_WINS, where)
     chain = replayed.chain
     findings.figures["chain"] = {
         "blocks": len(chain.headers),
@@ -320,6 +332,7 @@ def replay(
         "eras": setting.genesis.era_count(chain.headers[-1]),
         "revoked_keys": len(replayed.register.revoked),
         "committed_at_reference_plus_60": replayed.in_last_block,
+        "reservations_that_held_a_rival_back": len(chain.overtakers),
         "rightly_rejected": replayed.rejected,
     }
     return chain

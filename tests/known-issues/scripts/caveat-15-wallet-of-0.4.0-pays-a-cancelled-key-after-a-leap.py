@@ -26,7 +26,7 @@ def case(net):
     net.start().ready()
     time.sleep(10)
     tablet("cancel", "rent")
-    net.kill(*net.all("replica"), *net.all("gateway"))
+    net.kill(*net.all("replica"), *net.all("gateway"), *net.all("dispatcher"))
     CONTROL or net.new_boot()
     net.start().ready()
     time.sleep(2)

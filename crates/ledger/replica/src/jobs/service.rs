@@ -36,9 +36,11 @@ const LEAST_CALL_BYTES: usize = 4 << 10;
 const SYNC_EVERY: Duration = HICCUP.checked_div(4).unwrap();
 const SWEEP_EVERY: Duration = READING_LIFE;
 
+type Work = Box<dyn FnOnce(&mut JobStore, &View) + Send>;
+
 enum Task {
     Put(JobBundle, oneshot::Sender<Result<(), Refusal>>),
-    Other(Box<dyn FnOnce(&mut JobStore, &View) + Send>),
+    Other(Work),
 }
 
 /// The way to the thread.
