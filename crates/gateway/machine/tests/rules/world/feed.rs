@@ -36,7 +36,7 @@ impl State for View {
     fn reservations(&self, keys: &[AccountKey]) -> Vec<Arc<AccountReservations>> {
         let all = &self.0.borrow().2;
         keys.iter()
-            .filter_map(|it| all.of(it).map(Arc::new))
+            .filter_map(|it| all.of(it).map(Into::into))
             .collect()
     }
 
