@@ -56,6 +56,9 @@ The limit is about 5 ms: 7,500 hashes, and four misses of the cache for each cha
 What stands in the way is that each block's state is a snapshot. It is also on the way from a close to its attestation, since the digest goes with that. Blocks are stretched whenever there are promises, which spreads the pages' cost over more of them.
 `what_a_promise_costs_the_ledger` in the ledger's tests measures whole blocks.
 
+On real processes, `what_promises_at_the_full_rate_cost_the_replicas` offered three replicas 30,000 jobs of 1.5 kB a second for 8 s, with their orders. All 240,000 were granted on each, and took 366 MB of each disk.
+A bundle was on all three disks after 51 ms at the median, and 0.5 s at most. Each replica used 28 to 32 µs of CPU for a promise. That is one run of the tests' build, on three busy cores, and nothing committed in it.
+
 With nothing reserved, a transaction costs one comparison, a slice no byte, and an attestation 34 bytes.
 
 ## What the tests found
