@@ -72,6 +72,9 @@ So a reaction gives way only for a while, and a generator that cannot keep up sh
 
 On six cores two further runs had 0.11% and none. An outcome takes several reactions in a row and has 5 s, so I then halved the bound. That last step was not measured.
 
+To see that it is still faithful, 4,881 taps met a pool for a quarter of them, with six gateways. The bulk's wallets asked for 31,554 calls and their links sent 31,782.
+Real wallets asked for 31,684 and sent 31,698. Both left 71.3% unpaid, with a clean audit.
+
 ## A stall that looked like a silent gateway
 
 The phones' clock stands still after 50 ms of a stall, and a steady phone copies its payment after 30 ms of silence. So a packet that a stall held back for 30 to 50 ms made its phone send a copy,

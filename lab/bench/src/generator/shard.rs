@@ -283,6 +283,8 @@ impl<'a> Shard<'a> {
         }
         self.clock = Some(clock);
         self.evidence.seconds.clear();
+        // The set-up's handshakes are no part of the run.
+        self.gateways.iter().for_each(|it| _ = it.take_traffic());
         let longest_turn = match self.is_in_bulk {
             true => LONGEST_TURN_IN_BULK_MS,
             false => LONGEST_TURN_MS,
