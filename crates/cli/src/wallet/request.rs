@@ -11,7 +11,10 @@ use serde_json::{Value, json};
 use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_node::files;
-use tally_wallet::{Key, OpenWallet, PaymentRequest, check_not_stopped, payout::parse_amount};
+use tally_wallet::{
+    Key, OpenWallet, PaymentRequest, RequestPage, RequestStatus, Requested, check_not_stopped,
+    payout::parse_amount,
+};
 
 use super::{errors::ErrorReport, open::WalletArgs, serve::Server};
 
@@ -108,7 +111,11 @@ pub async fn status(wallet: &WalletArgs, id: &str) -> Result<()> {
                 .await?
         }
     };
-    wallet.print(&json, json["status"].as_str().unwrap_or_default())
+    let status = json["status"].as_str().unwrap_or_default();
+    match json["refunded"].as_u64() {
+        Some(amount @ 1..) => wallet.print(&json, format_args!("{status}, and {amount} refunded")),
+        _ => wallet.print(&json, status),
+    }
 }
 
 pub async fn withdraw(wallet: &WalletArgs, id: &str) -> Result<()> {
@@ -141,15 +148,30 @@ pub async fn status_json(open: &OpenWallet, id: &str) -> Result<Value> {
             "this wallet knows no request with that id"
         ));
     };
-    Ok(json!({
+    Ok(state_json(id, found, status))
+}
+
+/// A later expiry of a pair's may yet be dropped, so a list gives out no link.
+pub fn list_json(page: RequestPage) -> Value {
+    let listed = page.requests.into_iter().map(|(id, found, status)| {
+        let mut state = state_json(&id, found, status);
+        state.as_object_mut().map(|it| it.remove("uri"));
+        state
+    });
+    json!({"requests": Vec::from_iter(listed), "next": page.next})
+}
+
+fn state_json(id: &str, found: Requested, status: RequestStatus) -> Value {
+    json!({
         "id": id,
         "status": status,
         "uri": found.request.map(|it| it.to_string()),
         "amount": found.terms.and_then(|it| it.amount),
         "expires": found.terms.and_then(|it| it.expires),
         "settled_by": found.settled_by,
+        "refunded": found.refunded,
         "payments": found.payments,
-    }))
+    })
 }
 
 pub fn request_json(request: &PaymentRequest) -> Value {

@@ -10,6 +10,7 @@ mod payment_proof;
 mod record;
 mod request;
 mod subject;
+mod voids;
 
 pub use allowance::Allowance;
 pub use governance::{
@@ -33,3 +34,4 @@ pub use subject::{
     Subject, folded, may_be_cut, payout_of, refund_prefix, refunded_under, request_of,
     split_row_key,
 };
+pub use voids::{record_of_voids, voided_by};

@@ -15,16 +15,17 @@ pub use policy::{
     payment_to_propose,
 };
 pub use shell::{
-    Approved, Charge, Charged, Claimed, DeviceProver, HoldRefusal, Limits, Loss, NoteStatus,
-    OpenWallet, Options, Placed, Refund, Signer, Submitted, SupplyAt, Terms, WEBHOOK_CURSOR,
-    approve_recovery, as_one_call, as_one_call_after, check_not_stopped, confirm, look_up,
-    request_recovery, shows_a_later_restore, supply_at, webhook_cursor,
+    Approved, Charge, Charged, Claimed, DeviceProver, EVENTS_CURSOR, HoldRefusal, Limits, Loss,
+    NoteStatus, OpenWallet, Options, Placed, Refund, Signer, Submitted, SupplyAt, Terms,
+    WEBHOOK_CURSOR, approve_recovery, as_one_call, as_one_call_after, check_not_stopped, confirm,
+    look_up, request_recovery, shows_a_later_restore, supply_at, webhook_cursor,
 };
 pub use store::{
-    Arrival, Balance, Book, Closing, Commit, Copied, Entry, Fate, HistoryPage, HoldEntry,
-    HoldStatus, Incoming, Kind, LostCursor, LostPayments, Movement, MovementKind, OpenPeriod,
-    Passphrase, Reclaimable, RequestChanges, RequestSender, RequestStatus, Requested, ShownOrder,
-    Status, Stop, Store, StoredOrder, Unpublished, forks,
+    AccountEvent, Arrival, Balance, Book, Closing, Commit, Copied, Entry, EventPage, Fate,
+    Happening, HistoryPage, HoldEntry, HoldStatus, Incoming, Kind, LostCursor, LostPayments,
+    Movement, MovementKind, OpenPeriod, Passphrase, Reclaimable, RequestChanges, RequestPage,
+    RequestSender, RequestStatus, Requested, ShownOrder, Status, Stop, Store, StoredOrder,
+    Unpublished, forks,
 };
 pub use tally_client::Connection;
 pub use tally_wallet_machine::*;

@@ -2,9 +2,11 @@
 
 mod access;
 mod answers;
+mod events;
 mod finding;
 mod holds;
 mod monitoring;
+mod news;
 mod orders;
 mod pair;
 mod places;
@@ -29,23 +31,23 @@ use tally_node::{
     room_for_strangers,
 };
 use tally_timing::RETRY_PAUSE;
-use tally_wallet::{Error, OpenWallet, OrderError, WEBHOOK_CURSOR};
+use tally_wallet::{Book, EVENTS_CURSOR, Error, OpenWallet, OrderError, WEBHOOK_CURSOR};
 use tokio::{
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, SetOnce, mpsc},
     time::sleep,
 };
 
 pub use self::finding::Server;
 use self::{
     access::{Tokens, read_secret},
+    news::News,
     pair::Pair,
     recoveries::Member,
-    webhooks::Webhook,
+    webhooks::{EventWebhook, Webhook},
 };
 use super::{
     errors::ErrorReport,
     open::{WalletArgs, report_loss},
-    watch::next_change,
 };
 use crate::process::shutdown_token;
 
@@ -54,6 +56,7 @@ const OPENAPI: &str = include_str!("openapi.yaml");
 const MAX_BODY_BYTES: usize = 8 << 20;
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("webhooks").multiple(true)))]
 pub struct Args {
     /// A loopback address, since the API has no TLS.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8420")]
@@ -66,11 +69,15 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     read_token_file: Option<PathBuf>,
     /// Post each claimed payment there, signed, until it answers 2xx. It is https or on this machine.
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", group = "webhooks")]
     webhook: Option<reqwest::Url>,
+    /// Post every event there in the same way, up to 1,000 at a time: payments received, made, failed
+    /// and refunded, and requests that expire or are withdrawn.
+    #[arg(long, value_name = "URL", group = "webhooks")]
+    events_webhook: Option<reqwest::Url>,
     /// Holds the secret that signs webhooks, and is made if it is missing. [default: the wallet's
     /// file with -webhook-secret added]
-    #[arg(long, value_name = "FILE", requires = "webhook")]
+    #[arg(long, value_name = "FILE", requires = "webhooks")]
     webhook_secret_file: Option<PathBuf>,
     /// Name each payment's paying account in the webhooks. That takes further reads of the ledger.
     #[arg(long, requires = "webhook")]
@@ -92,6 +99,9 @@ struct Api {
     member: Option<Member>,
     wallet_file: PathBuf,
     has_webhook: bool,
+    news: News,
+    /// Set once somebody reads events, here or on the partner.
+    keeps_events: SetOnce<()>,
     rewinds: mpsc::Sender<webhooks::AskedRewind>,
 }
 
@@ -116,6 +126,10 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         .webhook
         .map(|url| Webhook::new(url, &secret_file, file(None, WEBHOOK_CURSOR), args.payers));
     let webhook = webhook.transpose()?;
+    let event_webhook = (args.events_webhook)
+        .map(|url| EventWebhook::new(url, &secret_file, file(None, EVENTS_CURSOR)));
+    let event_webhook = event_webhook.transpose()?;
+    let keeps_events = event_webhook.is_some() || open.read(Book::keeps_events).await?;
     let listener = tally_node::bind(args.listen)?;
     let url = format!("http://{}", listener.local_addr()?);
     let _announcement = Server::announce(&wallet.path, &url, &token_file)?;
@@ -136,19 +150,24 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let api = Arc::new(Api {
         wallet: open,
         has_webhook: webhook.is_some(),
+        news: News::default(),
+        keeps_events: SetOnce::new_with(keeps_events.then_some(())),
         wallet_file: wallet.path.clone(),
         rewinds,
         places: Semaphore::new(orders::MAX_UNDER_WAY),
         pair,
         member,
     });
+    let (heard, events) = (api.clone(), api.wallet.events());
+    tokio::spawn(async move { heard.news.spread(events).await });
+    tokio::spawn(events::end_requests(api.clone()));
     tokio::spawn(report_losses(api.clone()));
     tokio::spawn(monitoring::watch_account(api.clone()));
     let json = json!({
         "url": url,
         "token_file": token_file,
         "read_token_file": read_token_file,
-        "webhook_secret_file": webhook.is_some().then_some(secret_file),
+        "webhook_secret_file": (webhook.is_some() || event_webhook.is_some()).then_some(secret_file),
     });
     wallet.print(
         &json,
@@ -167,6 +186,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         served = http::serve(listener, routes, callers) => served,
         stopped = stopped => stopped,
         Some(stopped) = async { Some(webhook?.run(&api, asked_rewinds).await) } => stopped,
+        Some(stopped) = async { Some(event_webhook?.run(&api).await) } => stopped,
         Some(stopped) = async { Some(api.pair.as_ref()?.run(&api.wallet).await) } => stopped,
     };
     api.wallet.close().await;
@@ -174,10 +194,10 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
 }
 
 async fn report_losses(api: Arc<Api>) {
-    let mut events = api.wallet.events();
+    let mut news = api.news.events.subscribe();
     loop {
         report_loss(&api.wallet).await;
-        next_change(&mut events).await;
+        _ = news.changed().await;
     }
 }
 
@@ -194,6 +214,7 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .route("/v1/refunds", post(orders::refund))
         .route("/v1/reclaims", post(orders::reclaim))
         .route("/v1/requests", post(orders::request).get(reads::request))
+        .route("/v1/requests/list", get(reads::requests))
         .route("/v1/holds", post(holds::hold).get(holds::list))
         .route("/v1/mandates", post(holds::mandate))
         .route("/v1/captures", post(holds::capture))
@@ -206,6 +227,7 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .merge(policies::routes())
         .route("/v1/receipt", get(reads::receipt))
         .route("/v1/incoming", get(reads::incoming))
+        .route("/v1/events", get(events::list))
         .route("/v1/history", get(reads::history))
         .route("/v1/statement", get(reads::statement))
         .route_layer(middleware::from_fn_with_state(api.clone(), pair::to_leader))

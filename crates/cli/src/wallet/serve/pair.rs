@@ -70,6 +70,12 @@ pub struct Pair {
     pub delivered: Mutex<Option<Delivered>>,
     /// The leader's newest, with its [`Candidate::tenure`], until the webhook takes it.
     pub leaders_delivered: Mutex<Option<((u64, u64), Delivered)>>,
+    /// How far this server's webhook of events has come, while it leads.
+    pub events_posted: Mutex<Option<String>>,
+    /// The leader's newest, until this server's has taken it.
+    pub leaders_events_posted: Mutex<Option<String>>,
+    /// Somebody reads events on one of the two, so the other must be ready to go on.
+    pub keeps_events: AtomicBool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +86,9 @@ pub struct Heartbeat {
     #[serde(default)]
     is_ahead: bool,
     delivered: Option<Delivered>,
+    #[serde(default)]
+    keeps_events: bool,
+    events_posted: Option<String>,
 }
 
 impl Pair {
@@ -103,6 +112,9 @@ impl Pair {
             is_in_step: AtomicBool::default(),
             delivered: Mutex::default(),
             leaders_delivered: Mutex::default(),
+            events_posted: Mutex::default(),
+            leaders_events_posted: Mutex::default(),
+            keeps_events: AtomicBool::default(),
         })
     }
 
@@ -215,7 +227,10 @@ impl Pair {
                         it.handle_partner_is_ahead(answer.is_ahead);
                         it.handle_answer(asked_at, answer.candidate);
                     });
+                    self.keeps_events.fetch_or(answer.keeps_events, SeqCst);
                     if self.role() == Role::Follower {
+                        *self.leaders_events_posted.lock().expect("no holder panics") =
+                            answer.events_posted;
                         *self.leaders_delivered.lock().expect("no holder panics") =
                             answer.delivered.map(|it| (answer.candidate.tenure(), it));
                     }
@@ -246,6 +261,8 @@ impl Pair {
             candidate: election.candidate(),
             is_ahead: election.is_ahead(),
             delivered: *self.delivered.lock().expect("no holder panics"),
+            keeps_events: self.keeps_events.load(SeqCst),
+            events_posted: self.events_posted.lock().expect("no holder panics").clone(),
         }
     }
 

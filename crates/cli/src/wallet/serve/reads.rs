@@ -6,8 +6,14 @@ use anyhow::{bail, ensure};
 use axum::{Json, extract::State, http::HeaderMap};
 use serde::Deserialize;
 use serde_json::json;
-use tally_wallet::{Book, Error, Fate, HistoryPage, Key, SupplyAt};
-use tokio::time::{Instant, timeout_at};
+use tally_node::metrics::counter;
+use tally_wallet::{
+    Book, Entry, Error, Fate, HistoryPage, Key, Kind, RequestStatus, Status, SupplyAt,
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 use super::{
     Api, Shared,
@@ -15,9 +21,12 @@ use super::{
     orders::Keyed,
     pair::ANSWER_HERE,
 };
-use crate::wallet::{errors::ErrorReport, request::status_json, watch::next_change};
+use crate::wallet::{
+    errors::ErrorReport,
+    request::{list_json, status_json},
+};
 
-const MAX_PAGE: usize = 10_000;
+pub const MAX_PAGE: usize = 10_000;
 pub const USUAL_PAGE: usize = 100;
 const LONGEST_WAIT_MS: u64 = 60_000;
 
@@ -38,30 +47,61 @@ impl Api {
         self.wallet.read(read).await
     }
 
-    /// The first page that is not empty, or an empty one after `wait_ms`.
-    async fn wait_for_page<T, F: Future<Output = Result<Vec<T>, Error>>>(
+    /// Like [`read`](Self::read), but on a backlog it gives an answer that `is_final` without waiting for the rest.
+    async fn read_final<T: Send + 'static>(
         &self,
-        wait_ms: u64,
-        read: impl Fn() -> F,
-    ) -> anyhow::Result<Vec<T>> {
-        ensure!(
-            wait_ms <= LONGEST_WAIT_MS,
-            "wait_ms is at most {LONGEST_WAIT_MS}"
-        );
-        let until = Instant::now() + Duration::from_millis(wait_ms);
-        let mut events = self.wallet.events();
-        loop {
-            let page = read().await?;
-            if !page.is_empty() || timeout_at(until, next_change(&mut events)).await.is_err() {
-                return Ok(page);
-            }
+        read: impl FnOnce(&Book) -> Result<T, Error> + Clone + Send + 'static,
+        is_final: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        let wallet = &self.wallet;
+        if wallet.unless_on_a_backlog(wallet.sync()).await?.is_some() {
+            return wallet.read(read).await;
+        }
+        match wallet.read(read.clone()).await {
+            Ok(found) if is_final(&found) => Ok(found),
+            _ => self.read(read).await,
+        }
+    }
+}
+
+/// The first page that `has_any`, or an empty one after `wait_ms`.
+pub async fn wait_for_page<T, F: Future<Output = Result<T, Error>>>(
+    news: &watch::Sender<()>,
+    wait_ms: u64,
+    read: impl Fn() -> F,
+    has_any: impl Fn(&T) -> bool,
+) -> anyhow::Result<T> {
+    ensure!(
+        wait_ms <= LONGEST_WAIT_MS,
+        "wait_ms is at most {LONGEST_WAIT_MS}"
+    );
+    let (until, mut news) = (
+        Instant::now() + Duration::from_millis(wait_ms),
+        news.subscribe(),
+    );
+    loop {
+        counter(
+            "wallet_page_reads",
+            "Reads of the file for calls that can wait",
+        )
+        .inc();
+        let page = read().await?;
+        if has_any(&page) || timeout_at(until, news.changed()).await.is_err() {
+            return Ok(page);
         }
     }
 }
 
 pub async fn balance(State(api): Shared) -> JsonResult {
-    let mut answer = json!(api.wallet.sync().await?);
-    answer["address"] = json!(api.wallet.address().await?);
+    let wallet = &api.wallet;
+    let synced = wallet.unless_on_a_backlog(wallet.sync()).await?;
+    let catching_up = synced.is_none();
+    let mut answer = match synced {
+        Some(balance) => json!(balance),
+        None => json!(wallet.balance().await?),
+    };
+    answer["catching_up"] = json!(catching_up);
+    answer["address"] = json!(wallet.address().await?);
     Ok(Json(answer))
 }
 
@@ -86,6 +126,12 @@ pub async fn payment(
     headers: HeaderMap,
     Parameters(which): Parameters<WhichPayment>,
 ) -> JsonResult {
+    let is_final = |it: &Option<Entry>| {
+        it.as_ref().is_some_and(|it| match it.status {
+            Status::Committed => it.reclaimable.reclaim_time_ms.is_none(),
+            status => status == Status::Claimed,
+        })
+    };
     let entry = match (which.key, which.note) {
         (Some(key), None) => {
             let key = Key::new(&key)?;
@@ -94,7 +140,7 @@ pub async fn payment(
                 (None, Some(Fate::Failed(why))) => Err(book.failure(&key, why)?),
                 (entry, _) => Ok(entry),
             };
-            match (api.read(find).await?, &api.pair) {
+            match (api.read_final(find, is_final).await?, &api.pair) {
                 (None, Some(pair)) if !headers.contains_key(ANSWER_HERE) => {
                     return pair.partners_payment(wanted).await.map(Json);
                 }
@@ -103,13 +149,17 @@ pub async fn payment(
         }
         (None, Some(note)) => {
             let note = note.parse()?;
-            api.read(move |book| book.entry_of_note(&note)).await?
+            api.read_final(move |book| book.entry_of_note(&note), is_final)
+                .await?
         }
         _ => return Err(ErrorReport::new("invalid", "give either a key or a note")),
     };
     let entry =
         entry.ok_or_else(|| ErrorReport::new("not_found", "this account has no such payment"))?;
     let mut answer = json!(entry);
+    if let (Kind::Received | Kind::Captured, Some(note)) = (entry.kind, entry.note) {
+        answer["refunded"] = json!(api.wallet.read(move |book| book.refunded(&note)).await?);
+    }
     if which.payer {
         answer["payer"] = json!(api.wallet.payer_of(&entry).await?);
     }
@@ -135,6 +185,23 @@ pub async fn request(
         (found["uri"], found["expires"]) = (first.to_string().into(), first.expires.into());
     }
     Ok(Json(found))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WhichRequests {
+    cursor: Option<String>,
+    status: Option<RequestStatus>,
+    limit: Option<usize>,
+}
+
+pub async fn requests(
+    State(api): Shared,
+    Parameters(which): Parameters<WhichRequests>,
+) -> JsonResult {
+    let limit = page_size(which.limit, USUAL_PAGE)?;
+    let page = api.wallet.requests(which.cursor, which.status, limit);
+    Ok(Json(list_json(page.await?)))
 }
 
 #[derive(Deserialize)]
@@ -207,7 +274,8 @@ pub async fn incoming(
 ) -> JsonResult {
     let limit = page_size(which.limit, MAX_PAGE)?;
     let read = || api.wallet.incoming(which.cursor, limit);
-    let mut page = api.wait_for_page(which.wait_ms, read).await?;
+    let mut page =
+        wait_for_page(&api.news.incoming, which.wait_ms, read, |it| !it.is_empty()).await?;
     if which.payers {
         api.wallet.name_payers(&mut page).await?;
     }
@@ -217,19 +285,16 @@ pub async fn incoming(
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct WhichArrivals {
-    cursor: Option<String>,
-    limit: Option<usize>,
-    wait_ms: u64,
+pub struct WhichPage {
+    pub cursor: Option<String>,
+    pub limit: Option<usize>,
+    pub wait_ms: u64,
 }
 
-pub async fn arrivals(
-    State(api): Shared,
-    Parameters(which): Parameters<WhichArrivals>,
-) -> JsonResult {
+pub async fn arrivals(State(api): Shared, Parameters(which): Parameters<WhichPage>) -> JsonResult {
     let limit = page_size(which.limit, MAX_PAGE)?;
     let read = || api.wallet.arrivals(which.cursor.as_deref(), limit);
-    let page = api.wait_for_page(which.wait_ms, read).await?;
+    let page = wait_for_page(&api.news.arrivals, which.wait_ms, read, |it| !it.is_empty()).await?;
     let next = page.last().map(|it| &it.cursor).or(which.cursor.as_ref());
     Ok(Json(json!({"payments": page, "cursor": next})))
 }

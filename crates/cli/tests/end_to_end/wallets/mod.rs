@@ -9,6 +9,7 @@ mod controls;
 mod dates;
 mod devices;
 mod drills;
+mod events;
 mod fees;
 mod finality;
 mod heirs;

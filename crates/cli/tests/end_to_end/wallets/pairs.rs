@@ -1,5 +1,6 @@
 //! Two servers of one shop, with `--partner`.
 
+mod events;
 mod faults;
 mod returns;
 mod waits;

@@ -186,7 +186,7 @@ impl OpenWallet {
     }
 
     /// Gives the page of `read` once no note that it names can be hidden.
-    async fn read_unhidden<T: Send + 'static>(
+    pub(super) async fn read_unhidden<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Book, u64) -> Result<(T, Vec<u64>), Error> + Clone + Send + 'static,
     ) -> Result<T, Error> {

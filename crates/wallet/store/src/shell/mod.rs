@@ -2,6 +2,7 @@
 
 mod admission;
 mod answers;
+mod backlog;
 mod call;
 mod claims;
 mod clock;
@@ -9,6 +10,7 @@ mod controls;
 mod cores;
 mod cross_check;
 mod driver;
+mod events;
 mod exchange;
 mod expiry;
 mod holds;
@@ -64,6 +66,7 @@ pub(crate) use self::{
     clock::{Clock, SystemClocks},
     cores::Cores,
     cross_check::Listed,
+    note_marks::is_note_mark,
     unnamed::CutOff,
 };
 pub use self::{
@@ -75,7 +78,7 @@ pub use self::{
     losses::Loss,
     options::{DeviceProver, Options},
     orders::{Placed, Submitted, Terms},
-    periods::{WEBHOOK_CURSOR, webhook_cursor},
+    periods::{EVENTS_CURSOR, WEBHOOK_CURSOR, webhook_cursor},
     policies::Approved,
     recovery::{approve_recovery, request_recovery},
     refunds::Refund,
@@ -369,8 +372,12 @@ impl OpenWallet {
     ) -> Result<T, Error> {
         call::as_one(async {
             if !self.has_caught_up.load(Ordering::Relaxed) {
-                self.catch_up().await?;
-                self.has_caught_up.store(true, Ordering::Relaxed);
+                self.unless_on_a_backlog(async {
+                    self.catch_up().await?;
+                    self.has_caught_up.store(true, Ordering::Relaxed);
+                    Ok(())
+                })
+                .await?;
             }
             match read().await {
                 Err(Error::UnknownCursor { .. } | Error::UnknownPage | Error::Rereading) => {

@@ -16,7 +16,7 @@ fn stem(position: u64, commitment: &Hash) -> String {
     format!("{PREFIX}{position} {}", hex::encode(&commitment.0[..3]))
 }
 
-pub(super) fn is_note_mark(key: &Key) -> bool {
+pub(crate) fn is_note_mark(key: &Key) -> bool {
     key.as_str().starts_with(PREFIX)
 }
 

@@ -2,21 +2,29 @@
 
 use std::path::{Path, PathBuf};
 
+use serde::de::DeserializeOwned;
 use tally_config::files::read_json;
 use tally_protocol::CLOCK_TOLERANCE_MS;
 use tokio::time::sleep;
 
 use super::OpenWallet;
-use crate::{Closing, Error, OpenPeriod};
+use crate::{Book, Closing, Error, OpenPeriod};
 
 const ROWS_A_READ: usize = 1024;
 /// Added to the name of a wallet's file, it names the one in which a server keeps its webhook's cursor.
 pub const WEBHOOK_CURSOR: &str = "-webhook-cursor";
 
+/// The same for the webhook of events. It holds `null` until the first post is taken.
+pub const EVENTS_CURSOR: &str = "-events-cursor";
+
 /// How far the wallet's webhook has come, if it has had one. It counts while it is turned off too.
 pub fn webhook_cursor(wallet: &Path) -> Result<Option<u64>, Error> {
+    read_beside(wallet, WEBHOOK_CURSOR)
+}
+
+fn read_beside<T: DeserializeOwned>(wallet: &Path, suffix: &str) -> Result<Option<T>, Error> {
     let mut file = wallet.as_os_str().to_owned();
-    file.push(WEBHOOK_CURSOR);
+    file.push(suffix);
     let file = Path::new(&file);
     let cursor = file.exists().then(|| read_json(file)).transpose();
     cursor.map_err(|why| Error::Setup(format!("{why:#}")))
@@ -47,6 +55,7 @@ impl OpenWallet {
         match self.read(move |book| book.period(to_ms)).await {
             Ok(period) => {
                 self.check_is_saved(period, rows).await?;
+                self.check_events_were_posted(period).await?;
                 self.with(move |driver| driver.store.end_period(period, delivered))
                     .await?;
             }
@@ -94,6 +103,17 @@ impl OpenWallet {
             },
         };
         Err(Error::Setup(format!("nothing was closed: {why}")))
+    }
+
+    async fn check_events_were_posted(&self, period: OpenPeriod) -> Result<(), Error> {
+        let Some(cursor) = read_beside::<Option<String>>(&self.file().await?, EVENTS_CURSOR)?
+        else {
+            return Ok(());
+        };
+        let has_passed = move |book: &Book| book.events_have_passed(cursor.as_deref(), period);
+        self.read(has_passed).await?.then_some(()).ok_or_else(|| Error::Setup(format!(
+            "nothing was closed: the webhook of events has yet to take some of the period's. If you no longer have one, delete the file beside the wallet's whose name ends in {EVENTS_CURSOR}"
+        )))
     }
 
     async fn count_rows(&self, period: OpenPeriod) -> Result<u64, Error> {

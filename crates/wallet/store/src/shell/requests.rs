@@ -95,11 +95,18 @@ impl OpenWallet {
             // A sync reads the mailbox at least up to the block that was newest before it.
             let read_to = self.seen_to().await?;
             let read_to_ms = read_to.time_ms;
-            self.sync().await?;
             let look_up = async || {
                 let id = id.to_owned();
                 self.read(move |book| book.requested(&id)).await
             };
+            if self.unless_on_a_backlog(self.sync()).await?.is_none() {
+                // No note that is still to be read can change that.
+                if let Some(paid) = look_up().await?.filter(|it| it.settled_by.is_some()) {
+                    let status = paid.status_at(read_to_ms);
+                    return Ok(Some((paid, status)));
+                }
+                self.sync().await?;
+            }
             let mut found = look_up().await?;
             // One gateway may have hidden its payment.
             let status = found.as_ref().map(|it| it.status_at(read_to_ms));

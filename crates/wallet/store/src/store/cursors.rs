@@ -26,6 +26,11 @@ pub(super) fn first_place(nonce: u64, block: &Header) -> u64 {
     (block.restored_ms / 1000) * PLACES_A_SECOND + nonce * MAX_NOTES as u64
 }
 
+/// The second in which the chain of the transaction with that first place was last restored, or 0.
+pub(super) fn restored_s(nonce: u64, first_place: u64) -> u64 {
+    (first_place - nonce * MAX_NOTES as u64) / PLACES_A_SECOND
+}
+
 pub(super) fn note_claim(book: &Book, settled: &Settled) -> Result<(), Error> {
     if settled.consumed.is_empty() {
         return Ok(());

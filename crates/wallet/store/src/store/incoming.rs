@@ -1,6 +1,6 @@
 //! The payments that the account has claimed.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use serde::Serialize;
 use tally_kernel::Address;
@@ -73,14 +73,21 @@ impl Book {
     /// Up to `limit` claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
     pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
         let _snapshot = self.whole_snapshot()?;
-        let account = self.address()?.account;
-        let (after, mut judge) = (self.place_of(cursor)?, Judge::new(self)?);
+        self.incoming_at(self.place_of(cursor)? + 1..i64::MAX as u64, limit)
+    }
+
+    pub(super) fn incoming_at(
+        &self,
+        places: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<Incoming>, Error> {
+        let (account, mut judge) = (self.address()?.account, Judge::new(self)?);
         let read_up_to = self.read_up_to()?;
         let mut query = self.connection.prepare_cached(
             "SELECT cursor, position, body FROM consumed LEFT JOIN notes USING (position)
-                WHERE cursor > ? ORDER BY cursor",
+                WHERE cursor >= ? AND cursor < ? ORDER BY cursor",
         )?;
-        let mut rows = query.query([after])?;
+        let mut rows = query.query([places.start, places.end])?;
         let mut found = Vec::new();
         while found.len() < limit
             && let Some(row) = rows.next()?

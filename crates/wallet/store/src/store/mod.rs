@@ -8,6 +8,7 @@ mod counts;
 mod create;
 mod cursors;
 mod dropped;
+mod events;
 mod evidence;
 pub mod forks;
 mod history;
@@ -20,9 +21,11 @@ mod migrate;
 mod outbox;
 mod passed_over;
 mod payouts;
+mod refunds;
 mod requests;
 mod rewrite;
 mod rows;
+mod sealed_cursors;
 mod statement;
 mod succession;
 mod told;
@@ -44,11 +47,12 @@ pub use self::{
     book::Book,
     cipher::Passphrase,
     create::Unpublished,
+    events::{AccountEvent, EventPage, Happening},
     history::{Entry, HistoryPage, Kind, Reclaimable, ShownOrder, Status},
     holds::{HoldEntry, HoldStatus},
     incoming::Incoming,
     lost::{LostCursor, LostPayments},
-    requests::{Copied, RequestChanges, RequestSender, RequestStatus, Requested},
+    requests::{Copied, RequestChanges, RequestPage, RequestSender, RequestStatus, Requested},
     rows::{Commit, Fate, StoredOrder},
     statement::{
         Movement, MovementKind,

@@ -1,5 +1,7 @@
 //! The one-time requests that the account has made, and the payments under their ids.
 
+mod endings;
+mod listing;
 mod merging;
 mod sharing;
 mod withdrawing;
@@ -7,11 +9,15 @@ mod withdrawing;
 use std::{collections::HashMap, rc::Rc};
 
 use rusqlite::{Transaction, TransactionBehavior};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tally_protocol::Hash;
 
-pub use self::sharing::{Copied, RequestChanges, RequestSender};
+pub(super) use self::endings::{Ending, EndingPlace};
 pub(crate) use self::withdrawing::{ReadTo, WithdrawalStep};
+pub use self::{
+    listing::RequestPage,
+    sharing::{Copied, RequestChanges, RequestSender},
+};
 use super::{
     Book, Incoming, Store,
     cursors::Cursors,
@@ -36,12 +42,14 @@ pub struct Requested {
     pub terms: Option<RequestTerms>,
     /// The first claimed payment that met the terms of its link.
     pub settled_by: Option<Hash>,
+    /// How much of that payment has been given back.
+    pub refunded: u64,
     /// The first 1,000 claimed payments.
     pub payments: Vec<Incoming>,
     /// An unclaimed note meets its terms.
     awaits_claim: bool,
     /// By a date in this file, whatever the ledger has.
-    is_withdrawn_here: bool,
+    withdrawn_ms: Option<u64>,
     /// The chain clock at its withdrawal on the ledger.
     pub(crate) withdrawal_clock_ms: Option<u64>,
     is_closed: bool,
@@ -49,7 +57,7 @@ pub struct Requested {
     is_for_another_amount: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RequestStatus {
     Open,
@@ -67,7 +75,7 @@ pub enum RequestStatus {
 impl Requested {
     /// `time_ms` is the date of a block up to which the mailbox has been read.
     pub fn status_at(&self, time_ms: u64) -> RequestStatus {
-        let is_withdrawn = self.is_withdrawn_here || self.withdrawal_clock_ms.is_some();
+        let is_withdrawn = self.withdrawn_ms.is_some() || self.withdrawal_clock_ms.is_some();
         match (self.terms, self.settled_by) {
             _ if self.is_closed => RequestStatus::Closed,
             (_, None) if is_withdrawn && !self.awaits_claim => RequestStatus::Withdrawn,
@@ -243,7 +251,11 @@ impl Book {
     /// claimed a payment under it.
     pub fn requested(&self, id: &str) -> Result<Option<Requested>, Error> {
         let _snapshot = self.whole_snapshot()?;
-        let found = Judge::new(self)?.payments_of(id)?;
+        self.requested_by(&Judge::new(self)?, id)
+    }
+
+    fn requested_by(&self, judge: &Judge, id: &str) -> Result<Option<Requested>, Error> {
+        let found = judge.payments_of(id)?;
         let unclaimed = self.unclaimed_payments(id)?;
         let settling = found.settling.map(|at| &found.payments[at].1);
         let mut notes = settling
@@ -256,15 +268,17 @@ impl Book {
             .map(PaymentRequest::terms)
             .or(paid_terms);
         let payments = found.payments.iter().take(MOST_PAYMENTS_LISTED);
+        let settled_by = found.closed_by.or(settling.map(|held| held.commitment));
         let requested = Requested {
             terms,
-            settled_by: found.closed_by.or(settling.map(|held| held.commitment)),
+            settled_by,
+            refunded: settled_by.map_or(Ok(0), |it| self.refunded(&it))?,
             is_closed: found.closed_by.is_some(),
             payments: payments
                 .map(|(cursor, held)| found.judge(*cursor, held))
                 .collect(),
             awaits_claim: unclaimed.iter().any(|it| found.meets_terms(it)),
-            is_withdrawn_here: found.withdrawn_ms.is_some(),
+            withdrawn_ms: found.withdrawn_ms,
             withdrawal_clock_ms: found.withdrawal_clock_ms,
             is_for_another_amount: paid_terms.map(|it| it.amount) != terms.map(|it| it.amount),
             request: found.request,
@@ -293,7 +307,7 @@ impl Book {
         Ok(request)
     }
 
-    fn stamping_keys(&self) -> Result<Option<(Keys, Generation)>, Error> {
+    pub(super) fn stamping_keys(&self) -> Result<Option<(Keys, Generation)>, Error> {
         Ok(match self.setting("keys")? {
             Vault::Plain(keys) => Some((keys, self.progress()?.generation)),
             Vault::Sealed { .. } => None,

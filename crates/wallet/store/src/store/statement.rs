@@ -95,15 +95,15 @@ pub(crate) struct UnreadableNote {
 
 /// One transaction, and where its notes and orders are in the file.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct StatementRow {
-    transaction: IntentId,
-    nonce: u64,
-    height: u64,
-    time_ms: u64,
+pub(super) struct StatementRow {
+    pub transaction: IntentId,
+    pub nonce: u64,
+    pub height: u64,
+    pub time_ms: u64,
     /// What genesis gave, if this is the account's first.
     opening: u64,
-    balance: u64,
-    cursors: (u64, u64),
+    pub balance: u64,
+    pub cursors: (u64, u64),
     places: (i64, i64),
 }
 
@@ -226,7 +226,7 @@ impl Book {
         Ok(found)
     }
 
-    fn summary(&self, nonce: u64) -> Result<Option<StatementRow>, Error> {
+    pub(super) fn summary(&self, nonce: u64) -> Result<Option<StatementRow>, Error> {
         self.body("SELECT body FROM statement WHERE nonce = ?", [nonce])
     }
 
@@ -267,7 +267,7 @@ impl Book {
     }
 
     /// Money comes in before it goes out, so that no balance is below 0.
-    fn movements(
+    pub(super) fn movements(
         &self,
         summary: &StatementRow,
         before: u64,

@@ -69,7 +69,7 @@ impl OpenWallet {
     }
 
     /// The next sync reads the mailbox at least up to this block.
-    pub(super) async fn seen_to(&self) -> Result<ReadTo, Error> {
+    pub(in crate::shell) async fn seen_to(&self) -> Result<ReadTo, Error> {
         self.with(|it| {
             Ok(ReadTo {
                 time_ms: it.wallet.tip().map_or(0, |tip| tip.time_ms),

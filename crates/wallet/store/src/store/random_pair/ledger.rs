@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use tally_kernel::{Condition, Note};
+use tally_kernel::{Address, Condition, Note};
 use tally_protocol::{
     AccountId, Hash, Header, HeaderChecker, IntentFields, ListTree, Nullifier,
     testing::{TestNetwork, opening_fields},
 };
 
-use crate::{Change, HeldNote, Progress, Settled, Writer};
+use crate::{Change, Done, HeldNote, Key, Progress, Settled, Writer, record_of_voids};
 
 pub struct Ledger {
     network: TestNetwork,
@@ -17,6 +17,8 @@ pub struct Ledger {
     pub blocks: Vec<Change>,
     pub now_ms: u64,
     restored_ms: u64,
+    /// That of every payer.
+    pub return_address: Option<Address>,
 }
 
 fn unique(number: u64) -> Hash {
@@ -33,17 +35,18 @@ impl Ledger {
             blocks: Vec::new(),
             now_ms: 1_000_000,
             restored_ms: 0,
+            return_address: None,
         }
     }
 
-    fn notes(&self) -> impl Iterator<Item = &HeldNote> {
+    pub fn notes(&self) -> impl Iterator<Item = &HeldNote> {
         self.blocks.iter().filter_map(|it| match it {
             Change::Note(held) => Some(&**held),
             _ => None,
         })
     }
 
-    fn claims(&self) -> impl Iterator<Item = &Settled> {
+    pub fn claims(&self) -> impl Iterator<Item = &Settled> {
         self.blocks.iter().filter_map(|it| match it {
             Change::Settled(claim) => Some(&**claim),
             _ => None,
@@ -57,7 +60,7 @@ impl Ledger {
             amount,
             serial: Default::default(),
             memo,
-            return_address: None,
+            return_address: self.return_address,
             condition: Condition::Final,
         };
         self.blocks.push(Change::Note(Arc::new(HeldNote {
@@ -72,6 +75,13 @@ impl Ledger {
 
     /// Claims all that waits, in a block whose date is `ahead_ms` wrong.
     pub fn claim(&mut self, ahead_ms: u64) {
+        self.transact(ahead_ms, Vec::new(), Vec::new());
+    }
+
+    /// The claim also carries out these orders, and voids these keys.
+    pub fn transact(&mut self, ahead_ms: u64, orders: Vec<Done>, voided: Vec<Key>) {
+        let done = self.claims().flat_map(|it| &it.orders).chain(&orders);
+        let spent: u64 = done.map(|it| it.action.cost()).sum();
         self.now_ms += 1000;
         let claimed = self.claims().map(|it| it.consumed.len()).sum();
         let consumed = Vec::from_iter(self.notes().skip(claimed).map(|it| it.position));
@@ -88,6 +98,7 @@ impl Ledger {
                 .map_or(first.old_commitment, |it| it.intent.new_commitment()),
             new_commitment: unique(self.now_ms),
             nullifiers: consumed.iter().map(nullifier).collect(),
+            record: record_of_voids(&super::keys(), &consumed, &voided),
             ..first
         };
         let intent = fields.encode(&self.network.genesis.network()).unwrap();
@@ -108,10 +119,10 @@ impl Ledger {
         self.blocks.push(Change::Settled(Arc::new(Settled {
             receipt: receipt.check(&headers, intent.id()).unwrap(),
             intent,
-            orders: Vec::new(),
-            voided: Vec::new(),
+            orders,
+            voided,
             consumed,
-            balance: self.notes().map(|it| it.note.amount).sum(),
+            balance: self.notes().map(|it| it.note.amount).sum::<u64>() - spent,
             own: false,
             writer: Writer::Current,
             denies_rows: false,

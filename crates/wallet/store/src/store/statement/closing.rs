@@ -60,7 +60,7 @@ pub(super) struct PeriodEnd {
 pub struct OpenPeriod {
     to_ms: u64,
     after_nonce: u64,
-    last_nonce: u64,
+    pub(crate) last_nonce: u64,
     /// Its rows of the statement are those in the blocks up to this one.
     pub last_height: u64,
     /// A statement that is read by date lacks some of them.

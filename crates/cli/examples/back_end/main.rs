@@ -1,0 +1,83 @@
+//! A payments company's back end under load, on a local network with timed proofs. Each job calls
+//! only what a user calls, so it can be pointed at any release's `tally`.
+
+mod payers;
+mod region;
+mod sales;
+mod server;
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Result;
+use clap::Parser;
+use tally_cluster::{Funded, LocalCluster, NetworkSpec, Shape};
+use tally_node::{ClientFile, ProveMode, ProverConfig};
+use tally_wallet::Seed;
+
+#[derive(Parser)]
+struct Args {
+    /// The `tally` program.
+    tally: PathBuf,
+    #[command(subcommand)]
+    job: Job,
+}
+
+#[derive(clap::Subcommand)]
+enum Job {
+    /// One account takes sales and pays out at once.
+    Sales(sales::Args),
+}
+
+/// The accounts from 1 on have money, and 0 is the issuer.
+const FUNDED: u64 = 256;
+
+fn seed(account: u64) -> Seed {
+    let mut bytes = [7; 32];
+    bytes[..8].copy_from_slice(&account.to_le_bytes());
+    Seed::from_bytes(bytes)
+}
+
+struct Setting<'a> {
+    tally: &'a Path,
+    dir: &'a Path,
+    network: ClientFile,
+}
+
+/// As "p50 / p99 / longest", in ms.
+fn spread(mut waits: Vec<Duration>) -> String {
+    waits.sort_unstable();
+    let at = |share: usize| waits.get(waits.len().saturating_sub(1) * share / 100);
+    let cells = [50, 99, 100].map(|it| at(it).map_or(0, Duration::as_millis).to_string());
+    cells.join(" / ")
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let (args, dir) = (Args::parse(), tempfile::tempdir()?);
+    let spec = NetworkSpec {
+        issuer: Some(seed(0).first_owner()),
+        funded: Some(Funded::new(FUNDED, 1 << 40, |it| {
+            seed(it + 1).first_owner()
+        })),
+        allow_timer_proofs: true,
+        prover: ProverConfig {
+            slots: 256,
+            mode: ProveMode::Hold,
+        },
+        ..NetworkSpec::default()
+    };
+    let cluster =
+        LocalCluster::create(&args.tally, &dir.path().join("net"), Shape::default(), spec)?;
+    cluster.start_all().await?;
+    let setting = Setting {
+        tally: &args.tally,
+        dir: dir.path(),
+        network: ClientFile::read(&cluster.dir().join("client.json"))?,
+    };
+    match args.job {
+        Job::Sales(args) => sales::run(&setting, args).await,
+    }
+}
