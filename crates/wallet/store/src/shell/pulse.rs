@@ -6,11 +6,8 @@ use std::{collections::HashMap, mem, time::Duration};
 use tally_api::{Answer, Call};
 use tally_client::Link;
 use tally_protocol::Outcome;
+use tally_runtime::{AbortOnDropHandle, Instant, sleep};
 use tally_timing::{RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP};
-use tokio::{
-    task::JoinSet,
-    time::{Instant, sleep},
-};
 
 use super::{OpenWallet, driver::Driver};
 use crate::{CallId, Error, Time};
@@ -44,7 +41,7 @@ pub(super) struct Pulse {
     /// Since when the ledger has owed one. A reclaim that waits for its moment asks nothing.
     owed_since: Option<Time>,
     /// The question for the newest block, which ends when this is dropped, and when it was asked.
-    probe: Option<(JoinSet<()>, Time)>,
+    probe: Option<(AbortOnDropHandle<()>, Time)>,
     /// The calls that are owed an answer, each with whether sending it may fill the link.
     calls: HashMap<CallId, bool>,
     /// Those whose answer may be too long for a datagram, and since when each has had no session.
@@ -134,7 +131,7 @@ impl Pulse {
         &mut self,
         now: Time,
         patience: Duration,
-        ask: impl FnOnce() -> JoinSet<()>,
+        ask: impl FnOnce() -> AbortOnDropHandle<()>,
     ) -> bool {
         if !self.calls.is_empty() {
             self.owed_since.get_or_insert(now);
@@ -194,20 +191,19 @@ impl Driver {
         if pulse.note_arriving(self.handles.client.bytes_arriving()) {
             self.waiters.stall.end();
         }
-        let probe = pulse.probe.as_mut();
-        if self.waiters.is_empty() || probe.is_some_and(|it| it.0.try_join_next().is_some()) {
+        let probe = pulse.probe.as_ref();
+        if self.waiters.is_empty() || probe.is_some_and(|it| it.0.is_finished()) {
             pulse.reset();
             return false;
         }
         pulse.has_stopped(now, self.patience, || {
-            let (mut task, client) = (JoinSet::new(), self.handles.client.clone());
+            let client = self.handles.client.clone();
             let ask = async move {
                 while client.call(Call::TIP.at_least(0)).await.is_err() {
                     sleep(RETRY_PAUSE).await;
                 }
             };
-            task.spawn_on(ask, &self.handles.runtime);
-            task
+            AbortOnDropHandle::new(self.handles.runtime.spawn(ask))
         })
     }
 }
@@ -267,8 +263,13 @@ fn a_lull_outlasts_a_reply_that_comes_in_bursts() {
     assert_eq!(ends_at(0, |_| true), Some(13), "if nothing ever comes");
 }
 
-#[test]
-fn patience_runs_from_the_first_question_that_has_no_answer() {
+#[cfg(test)]
+fn no_probe() -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(std::future::pending()))
+}
+
+#[tokio::test]
+async fn patience_runs_from_the_first_question_that_has_no_answer() {
     let at = Duration::from_secs;
     let gives_up_at = |call_at| {
         let mut pulse = Pulse::default();
@@ -276,7 +277,7 @@ fn patience_runs_from_the_first_question_that_has_no_answer() {
             if Some(now) == call_at {
                 pulse.sent(CallId::default(), &Call::TIP);
             }
-            pulse.has_stopped(at(now), at(30), JoinSet::new)
+            pulse.has_stopped(at(now), at(30), no_probe)
         })
     };
     // With no call before it, the first question is the probe, at 19 s.
@@ -284,15 +285,15 @@ fn patience_runs_from_the_first_question_that_has_no_answer() {
     assert_eq!(ends, [30, 40, 49, 49].map(Some));
 }
 
-#[test]
-fn a_read_that_may_be_long_is_waited_for_only_while_its_reply_comes_in() {
+#[tokio::test]
+async fn a_read_that_may_be_long_is_waited_for_only_while_its_reply_comes_in() {
     let at = Duration::from_secs;
     let gives_up_at = |last_bytes_at: u64| {
         let mut pulse = Pulse::default();
         pulse.sent(CallId::default(), &Call::NotePaths(vec![7]));
         (0..1000).find(|&now| {
             pulse.note_arriving(SLOWEST_BYTES_PER_SECOND * now.min(last_bytes_at));
-            pulse.has_stopped(at(now), at(30), JoinSet::new)
+            pulse.has_stopped(at(now), at(30), no_probe)
         })
     };
     assert_eq!([0, 200].map(gives_up_at), [30, 230].map(Some));
