@@ -195,10 +195,26 @@ impl Note {
         commitment: &Hash,
         sealed: &[u8],
     ) -> Result<Self, SealError> {
-        let (plain, _) = secret.open(SEALED_NOTE, &commitment.0, sealed)?;
-        decode("note", &[&recipient.0[..], &plain].concat())
-            .ok()
-            .filter(|note: &Self| note.commitment() == *commitment)
-            .ok_or(SealError::Unreadable)
+        let mut opened = Self::open_each(secret, recipient, &[(commitment, sealed)]);
+        opened.pop().expect("there is a result for each")
+    }
+
+    /// Takes each sealed note after its commitment. Several cost far less each than one.
+    pub fn open_each(
+        secret: &SealingSecret,
+        recipient: &AccountId,
+        all: &[(&Hash, &[u8])],
+    ) -> Vec<Result<Self, SealError>> {
+        let bound = Vec::from_iter(
+            all.iter()
+                .map(|(commitment, sealed)| (&commitment.0[..], *sealed)),
+        );
+        let opened = secret.open_each(SEALED_NOTE, &bound).into_iter().zip(all);
+        Vec::from_iter(opened.map(|(opened, (commitment, _))| {
+            decode("note", &[&recipient.0[..], &opened?.0].concat())
+                .ok()
+                .filter(|note: &Self| note.commitment() == **commitment)
+                .ok_or(SealError::Unreadable)
+        }))
     }
 }

@@ -34,6 +34,8 @@ pub(super) enum Lane {
     Page,
     /// The page that the next note makes.
     Subscription,
+    /// A later page, from this position.
+    Ahead(u64),
     Nullifiers,
     Paths,
     /// The blocks of notes that were claimed from receipts.

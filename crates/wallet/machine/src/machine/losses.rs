@@ -290,7 +290,7 @@ impl Step<'_> {
             ..Checks::default()
         };
         work.turn.forget_states();
-        work.mailbox.read = 0;
+        (work.mailbox.read, work.mailbox.ahead) = Default::default();
         work.mailbox.unread.clear();
         work.undated.clear();
         work.mailbox.searches.start_again();

@@ -16,11 +16,12 @@ use super::{
     holds::Party,
     lost_addresses::Searches,
     paths::{Paths, block_of, positions},
+    read_ahead::ReadAhead,
     work::{Step, unsound},
 };
 use crate::Time;
 
-/// About 2 ms of unsealing. Less is not worth waking a thread for.
+/// From 0.4 to 2 ms of unsealing, by the processor. Less is not worth waking a thread for.
 const NOTES_A_THREAD: usize = 64;
 
 /// The longest wait that a version 1 gateway takes. After the upgrade no note would end a longer one.
@@ -49,6 +50,9 @@ pub(super) struct Mailbox {
     pub next_look_up: Time,
     /// Those in the question that is out.
     asked: Vec<u64>,
+    /// The page that last moved the cursor was not the last.
+    has_more: bool,
+    pub ahead: ReadAhead,
     pub searches: Searches,
     /// The newest notes that no key opened, by position. The account's next rotation may bring their key.
     pub unread: BTreeMap<u64, Unread>,
@@ -120,6 +124,7 @@ impl Step<'_> {
         let wants_page = mem::take(&mut self.work.mailbox.wants_page);
         if !self.work.mailbox.is_subscribed() {
             self.work.calls.cancel(Lane::Subscription);
+            self.stop_reading_ahead();
         }
         let has_old_tip = self
             .core
@@ -129,11 +134,16 @@ impl Step<'_> {
         let subscribed = self.work.mailbox.is_subscribed();
         if self.work.account.is_behind() || self.work.checks.are_open() {
             // Which keys open a note depends on the account's records, and the cursor on the checks.
+        } else if self.awaits_page_ahead() {
+            // Its answer leads on.
         } else if self.work.mailbox.is_reading()
             || wants_page
             || (subscribed && self.reads_old_mailbox() && !has_old_tip)
         {
             // A subscription that is out stays out, since a gateway would go on holding it.
+            self.ask_for_notes(Lane::Page, 0);
+        } else if self.work.mailbox.has_more && self.work.mailbox.watching {
+            // Only a call that does not wait shows how quick the link is.
             self.ask_for_notes(Lane::Page, 0);
         } else if subscribed && !self.is_asking(Lane::Page) {
             let wait_ms = if self.reads_old_mailbox() {
@@ -147,7 +157,7 @@ impl Step<'_> {
     }
 
     /// Version 1 blocks list notes under the address's own tag. They all come before the others.
-    fn reads_old_mailbox(&self) -> bool {
+    pub fn reads_old_mailbox(&self) -> bool {
         let was_upgraded = self.genesis().parameters().version == FIRST_VERSION;
         was_upgraded && self.core.progress.old_cursor != u64::MAX
     }
@@ -224,7 +234,9 @@ impl Step<'_> {
         let is_done = !is_old || (is_upgraded && (!page.more || end < positions.len()));
         progress.old_cursor = if is_done { u64::MAX } else { cursor.max(to) };
         if !(is_old && is_upgraded) {
-            progress.cursor = progress.cursor.max(to);
+            if to >= progress.cursor {
+                (progress.cursor, self.work.mailbox.has_more) = (to, page.more);
+            }
             self.core.notes.forget_consumed_before(to);
             if !page.more {
                 self.expire_holds(Party::Sender, self.genesis().clock_at(&tip).into());
@@ -334,11 +346,24 @@ impl Step<'_> {
             keys.account(),
             keys.sealing_secrets(self.core.progress.generation),
         );
-        map_on_cores(notes, NOTES_A_THREAD, move |listed| {
-            secrets
-                .iter()
-                .find_map(|secret| open(secret, &account, listed))
-        })
+        let open_all = move |listed: &Vec<LedgerNote>| {
+            let mut notes = vec![None; listed.len()];
+            for secret in &secrets {
+                let unread = (notes.iter_mut().zip(listed)).filter(|(note, _)| note.is_none());
+                let (unread, sealed): (Vec<_>, Vec<_>) = unread
+                    .map(|(note, it)| (note, (&it.commitment, &it.sealed[..])))
+                    .unzip();
+                for (note, opened) in unread
+                    .into_iter()
+                    .zip(Note::open_each(secret, &account, &sealed))
+                {
+                    *note = opened.ok();
+                }
+            }
+            notes
+        };
+        let parts = Vec::from_iter(notes.chunks(NOTES_A_THREAD).map(<[_]>::to_vec));
+        Vec::from_iter(map_on_cores(&parts, 1, open_all).into_iter().flatten())
     }
 
     fn found(&mut self, held: HeldNote) {

@@ -43,6 +43,7 @@ mod passing;
 mod paths;
 mod plan;
 mod precondition;
+mod read_ahead;
 mod roles;
 mod rulebook;
 mod saved;

@@ -220,7 +220,9 @@ impl<'a> Step<'a> {
         }
         match question.lane {
             Lane::Account => self.account_answer(question, answer),
-            Lane::Page | Lane::Subscription => self.mailbox_answer(question, answer.try_into()?),
+            Lane::Page | Lane::Subscription | Lane::Ahead(_) => {
+                self.page_answer(question, answer.try_into()?)
+            }
             Lane::Nullifiers => self.nullifiers_answer(question, answer.try_into()?),
             Lane::Paths => self.paths_answer(question, answer.try_into()?),
             Lane::Dates => self.dates_answer(question, answer.try_into()?),
@@ -254,6 +256,7 @@ impl<'a> Step<'a> {
                 self.work.checks.add(self.core.progress.notes_block);
                 self.retry(question, &refusal);
             }
+            Lane::Ahead(_) => self.stop_reading_ahead(),
             Lane::Dates => self.dates_refused(question, &refusal),
             _ => self.retry(question, &refusal),
         }

@@ -21,6 +21,7 @@ mod pool;
 mod preconditions;
 mod proving;
 mod random;
+mod read_ahead;
 mod server;
 mod signers;
 mod store;

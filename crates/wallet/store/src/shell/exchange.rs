@@ -117,7 +117,7 @@ impl Exchange<'_> {
         if let Ok(Response { answer, .. }) = &reply {
             if let Answer::Notes(page) = answer {
                 // A payment often needs only a first page, and the second would hold up its receipt.
-                if self.outputs.expects_a_page && page.more {
+                if self.outputs.expects_a_page && page.more && !self.wallet.reads_ahead() {
                     self.outputs.next_page = self.fetch_page_after(call, page);
                 }
                 self.outputs.expects_a_page = page.more;

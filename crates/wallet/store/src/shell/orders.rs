@@ -118,6 +118,7 @@ if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
     ) -> Vec<impl Future<Output = Result<Commit, Error>>> {
         let (given, given_at) = (orders.clone(), call::began());
         let placed = self.with(move |driver| {
+            driver.store.begin_reads()?;
             let place = |(terms, key, action)| {
                 driver.place_at_once(
                     Prepared {
@@ -128,7 +129,9 @@ if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
                     action,
                 )
             };
-            Ok(Vec::from_iter(given.into_iter().map(place)))
+            let placed = Vec::from_iter(given.into_iter().map(place));
+            driver.store.end_reads();
+            Ok(placed)
         });
         // A wallet that has stopped says so again for each.
         let mut placed = placed.await.unwrap_or_default().into_iter();

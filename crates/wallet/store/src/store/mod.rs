@@ -204,6 +204,16 @@ impl Store {
         &self.book
     }
 
+    /// Until [`end_reads`](Self::end_reads), all reads share one lock on the file. Write nothing in between.
+    pub(crate) fn begin_reads(&self) -> Result<(), Error> {
+        write::run(&self.book.connection, "BEGIN", [])
+    }
+
+    /// An error may have ended them already.
+    pub(crate) fn end_reads(&self) {
+        _ = write::run(&self.book.connection, "COMMIT", []);
+    }
+
     /// Whether another process is waiting to open the wallet.
     pub fn is_wanted(&self) -> bool {
         self.lock.is_wanted()
