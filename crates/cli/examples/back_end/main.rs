@@ -5,6 +5,7 @@ mod payers;
 mod region;
 mod sales;
 mod server;
+mod top_ups;
 
 use std::{
     path::{Path, PathBuf},
@@ -29,6 +30,8 @@ struct Args {
 enum Job {
     /// One account takes sales and pays out at once.
     Sales(sales::Args),
+    /// The issuer tops up customers.
+    TopUps(top_ups::Args),
 }
 
 /// The accounts from 1 on have money, and 0 is the issuer.
@@ -79,5 +82,6 @@ async fn main() -> Result<()> {
     };
     match args.job {
         Job::Sales(args) => sales::run(&setting, args).await,
+        Job::TopUps(args) => top_ups::run(&setting, args).await,
     }
 }

@@ -246,6 +246,7 @@ fn verb_and_amount(action: &Action) -> (&'static str, u64) {
     match *action {
         Action::Mint(amount) => ("Minted", amount),
         Action::Redeem(amount) => ("Redeemed", amount),
+        Action::TopUp(ref payment) => ("Topped up", payment.amount),
         Action::Hold(_) => ("Set aside", action.cost()),
         _ => ("Paid", action.cost()),
     }

@@ -157,6 +157,9 @@ pub enum Action {
     Unexplained(u64),
     /// Nor this: what the account's tier charged for the payments that a transaction took in.
     Fee(u64),
+    /// The issuer pays with money that the same transaction mints. Records and the history have it as that
+    /// payment, beside one mint for all of the transaction's top-ups, which is a form that every release reads.
+    TopUp(Payment),
 }
 
 impl Action {
@@ -171,9 +174,15 @@ impl Action {
             }
             Self::Pay(payment) => Ok(payment.to.check_network(&keyring.network())?),
             Self::Hold(it) => it.check(&keyring.network(), account),
-            Self::Mint(_) | Self::Redeem(_) if *account != keyring.issuer_account() => {
+            Self::Mint(_) | Self::Redeem(_) | Self::TopUp(_)
+                if *account != keyring.issuer_account() =>
+            {
                 Err(OrderError::NotIssuer)
             }
+            Self::TopUp(payment) if payment.reclaim_after.is_some() => {
+                Err(OrderError::RevocableTopUp)
+            }
+            Self::TopUp(payment) => Self::Pay(payment.clone()).check(keyring, account),
             Self::Govern(crate::Governance::SetPolicy(terms)) => Ok(terms.check()?),
             Self::Unexplained(_) | Self::Fee(_) => Err(Forbidden::NoPower.into()),
             _ => Ok(()),
@@ -182,7 +191,7 @@ impl Action {
 
     pub fn payment(&self) -> Option<&Payment> {
         match self {
-            Self::Pay(payment) => Some(payment),
+            Self::Pay(payment) | Self::TopUp(payment) => Some(payment),
             _ => None,
         }
     }
@@ -197,7 +206,7 @@ impl Action {
     /// How many of its transaction's outputs are its own.
     pub(crate) fn output_count(&self) -> usize {
         match self {
-            Self::Pay(_) | Self::Capture(_) => 1,
+            Self::Pay(_) | Self::TopUp(_) | Self::Capture(_) => 1,
             Self::Hold(it) => it.schedule.parts().1.into(),
             _ => 0,
         }
@@ -211,7 +220,15 @@ impl Action {
             | Self::Unexplained(amount)
             | Self::Fee(amount) => *amount,
             Self::Hold(it) => it.total(),
-            Self::Mint(_) | Self::Rotate | Self::Capture(_) | Self::Govern(_) => 0,
+            Self::Mint(_) | Self::TopUp(_) | Self::Rotate | Self::Capture(_) | Self::Govern(_) => 0,
+        }
+    }
+
+    /// What it adds to the supply.
+    pub(crate) fn minted(&self) -> Option<u64> {
+        match self {
+            Self::Mint(amount) | Self::TopUp(Payment { amount, .. }) => Some(*amount),
+            _ => None,
         }
     }
 }
@@ -247,6 +264,8 @@ pub enum OrderError {
     Forbidden(#[from] Forbidden),
     #[error("only the issuer mints and redeems")]
     NotIssuer,
+    #[error("a top-up is final, so it takes no time for reclaiming")]
+    RevocableTopUp,
     #[error("this recovery phrase belongs to another account")]
     WrongPhrase,
     #[error(

@@ -208,6 +208,7 @@ fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
         .route("/v1/payments", post(orders::pay).get(reads::payment))
         .route("/v1/batches", post(orders::pay_each))
         .route("/v1/lists", post(orders::pay_all))
+        .route("/v1/top-ups", post(orders::top_up))
         .route("/v1/mints", post(orders::mint))
         .route("/v1/redemptions", post(orders::redeem))
         .route("/v1/cancellations", post(orders::cancel))

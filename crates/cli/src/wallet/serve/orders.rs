@@ -83,7 +83,14 @@ impl Api {
 
     /// An answer for each payment, in their order.
     async fn pay_each(&self, payments: Vec<Pay>) -> Result<Vec<Result<Value>>> {
-        let orders = Vec::from_iter(payments.into_iter().map(|it| self.order_of(it)));
+        let orders = payments.into_iter().map(|it| self.order_of(it));
+        self.order_each(orders.collect()).await
+    }
+
+    async fn order_each(
+        &self,
+        orders: Vec<Result<(Terms, Key, Action)>>,
+    ) -> Result<Vec<Result<Value>>> {
         let valid = Vec::from_iter(orders.iter().flatten().cloned());
         let (count, give) = (valid.len(), self.wallet.order_each(valid));
         let (mut places, commits) = in_places(&self.places, count, give).await?;
@@ -178,6 +185,29 @@ pub async fn mint(State(api): Shared, Body(change): Body<SupplyChange>) -> JsonR
 
 pub async fn redeem(State(api): Shared, Body(change): Body<SupplyChange>) -> JsonResult {
     change.order(&api, Action::Redeem).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopUp {
+    to: String,
+    amount: u64,
+    key: String,
+    memo: Option<String>,
+    #[serde(default)]
+    again: bool,
+}
+
+pub async fn top_up(State(api): Shared, Body(given): Body<TopUp>) -> JsonResult {
+    let to = PaymentRequest::new(given.to.parse()?).with_memo(given.memo)?;
+    let action = Action::TopUp(to.payment(Some(given.amount))?);
+    let terms = Terms {
+        retry_failed: given.again,
+        ends_at_expiry: true,
+        ..Terms::default()
+    };
+    let order = Ok((terms, Key::new(&given.key)?, action));
+    Ok(Json(api.order_each(vec![order]).await?.remove(0)?))
 }
 
 #[derive(Deserialize)]

@@ -46,6 +46,7 @@ mod thefts;
 mod tiers;
 mod till_health;
 mod tills;
+mod top_ups;
 mod twice;
 mod typed;
 mod unread;

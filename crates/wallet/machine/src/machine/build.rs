@@ -23,6 +23,7 @@ use super::{
     expiry::VoidTime,
     orders::{Stage, Voiding},
     paths::Inputs,
+    top_ups::minted_by,
     work::Step,
 };
 use crate::{
@@ -210,8 +211,20 @@ impl Step<'_> {
                 record.consumed.push(position);
             }
         }
+        if let Some(amount) = minted_by(&plan.orders) {
+            draft.supply = Supply::Mint(amount);
+            record
+                .orders
+                .push((Key::of_shared_mint(rng.random()), Action::Mint(amount)));
+        }
         for Order { key, action, .. } in &plan.orders {
             match action {
+                Action::TopUp(payment) => {
+                    record
+                        .orders
+                        .push((key.clone(), Action::Pay(payment.clone())));
+                    continue;
+                }
                 Action::Mint(amount) => draft.supply = Supply::Mint(*amount),
                 Action::Redeem(amount) => draft.supply = Supply::Redeem(*amount),
                 Action::Rotate => draft.new_owner = keys.owner_after(key).expect("it was learned"),
@@ -290,8 +303,9 @@ impl Step<'_> {
     fn doom_unusable_addresses(&mut self, plan: &Plan) -> bool {
         let mut found = false;
         for order in &plan.orders {
-            if let Action::Pay(Payment { to, .. }) | Action::Hold(Authorisation { to, .. }) =
-                &order.action
+            if let Action::Pay(Payment { to, .. })
+            | Action::TopUp(Payment { to, .. })
+            | Action::Hold(Authorisation { to, .. }) = &order.action
                 && !to.is_sealable()
             {
                 self.doom(&order.key, Failure::UnusableAddress);

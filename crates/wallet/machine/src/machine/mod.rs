@@ -51,6 +51,7 @@ mod settle;
 mod shutouts;
 mod stops;
 mod sweeps;
+mod top_ups;
 mod tries;
 mod turns;
 mod types;

@@ -16,11 +16,12 @@ use super::{
     notes::Entry,
     orders::{Brevity, Pending},
     paths::Inputs,
+    top_ups::is_top_up,
     turns::LONGEST_PAUSE,
     turns::Priority,
     work::Step,
 };
-use crate::{Action, Failure};
+use crate::{Action, Failure, Payment};
 
 /// An order with more patience than this is built again, so that no witness is at large for days.
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(3600);
@@ -120,9 +121,16 @@ impl Step<'_> {
         self.chain_ms(give_up_at).min(pending.latest_ms)
     }
 
-    /// The run of payments and holds at the front, past the captures among them, or one order of another
-    /// kind. A list or a mandate that has no room waits for the next transaction.
     fn front_run(&self) -> impl Iterator<Item = &Pending> {
+        let has_top_ups = self.work.orders.waiting().next().is_some_and(is_top_up);
+        let top_ups = has_top_ups.then(|| self.front_top_ups());
+        let others = (!has_top_ups).then(|| self.front_others());
+        (top_ups.into_iter().flatten()).chain(others.into_iter().flatten())
+    }
+
+    /// The run of payments and holds at the front, past the captures and top-ups among them, or one order of another
+    /// kind. A list or a mandate that has no room waits for the next transaction.
+    fn front_others(&self) -> impl Iterator<Item = &Pending> {
         let is_payment =
             |it: &&Pending| matches!(it.order.action, Action::Pay(_) | Action::Hold(_));
         let first = self.work.orders.waiting().next();
@@ -131,7 +139,7 @@ impl Step<'_> {
         let (orders, mut last_list) = (&self.work.orders, None);
         let run = orders
             .near_the_front()
-            .filter(|it| it.order.action.capture().is_none());
+            .filter(|it| it.order.action.capture().is_none() && !is_top_up(it));
         let run = run.take(most).scan(0, |outputs, it| {
             Some((
                 mem::replace(outputs, *outputs + it.order.action.output_count()),
@@ -185,7 +193,7 @@ impl Step<'_> {
         });
         let dated = |it: &Pending| match &it.order.action {
             Action::Pay(payment) => payment.reclaim_after.is_some(),
-            action => matches!(action, Action::Mint(_) | Action::Hold(_)),
+            action => matches!(action, Action::Mint(_) | Action::TopUp(_) | Action::Hold(_)),
         };
         // No short deadline checks the clock that a signer's hold counts from.
         let is_unchecked = self.core.keys.outside_key().is_some()
@@ -193,7 +201,7 @@ impl Step<'_> {
         // A wrong reclaim moment or expiry cannot be mended, and a mint is judged by the supply.
         if (self.front_run().any(dated) && self.needs_recent_tip())
             || (is_unchecked && self.needs_moving_tip())
-            || (matches!(first, Action::Mint(_)) && self.has_orders_under_way())
+            || (first.minted() > Some(self.room_in_supply()) && self.has_orders_under_way())
             || !self.is_time_for(false, size)
         {
             return None;
@@ -289,7 +297,7 @@ impl Step<'_> {
         match action {
             _ if first.latest_ms <= core.progress.seen_clock_ms => Some(Failure::GaveUp),
             Action::Rotate if !core.keys.can_rotate(&first.order.key) => Some(Failure::NoNextKey),
-            Action::Mint(amount) if is_next() => {
+            Action::Mint(amount) | Action::TopUp(Payment { amount, .. }) if is_next() => {
                 let overflows = supply.is_some_and(|it| it.supply.checked_add(*amount).is_none());
                 overflows.then_some(Failure::Overflow)
             }
@@ -539,7 +547,7 @@ impl Step<'_> {
 
     /// What the notes of its transaction must add up to. Only a note or a mint opens an account.
     fn shortfall(&self, state: AccountState, pending: &Pending) -> u64 {
-        let opens = state.is_unopened() && !matches!(pending.order.action, Action::Mint(_));
+        let opens = state.is_unopened() && pending.order.action.minted().is_none();
         let needs = self.work.orders.lists.needs(pending);
         needs.saturating_sub(state.balance).max(opens.into())
     }

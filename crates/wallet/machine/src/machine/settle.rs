@@ -10,6 +10,7 @@ use super::{
     BlockMark, Change, Done, Event, HeldNote, Settled,
     chain::Serial,
     orders::Pending,
+    top_ups::tops_up,
     work::{Step, unsound},
 };
 use crate::{
@@ -203,8 +204,11 @@ impl Step<'_> {
                 .reduce(|first, _| first)
                 .filter(|_| done.note.is_some());
             let known = self.work.orders.get(&done.key);
-            let is_other = known
-                .is_some_and(|it| !it.is_bare && !self.carries_out(&done.action, &it.order.action));
+            let is_other = known.is_some_and(|it| {
+                !it.is_bare
+                    && !self.carries_out(&done.action, &it.order.action)
+                    && !tops_up(settled, &done.action, &it.order.action)
+            });
             if is_other {
                 self.doom(&done.key, Failure::KeyReused);
             }

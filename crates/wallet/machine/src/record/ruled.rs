@@ -157,6 +157,11 @@ impl Key {
         Self::new(&format!("{MARK}{what}-{}", intent.nonce())).expect("it is short and plain")
     }
 
+    /// For the mint that a transaction's top-ups share. It fits in the room that one payment leaves.
+    pub(crate) fn of_shared_mint(random: u64) -> Self {
+        Self::new(&format!("{MARK}{random:x}")).expect("it is short and plain")
+    }
+
     /// It names something that a transaction did and nobody ordered, and means nothing to a user.
     pub fn is_made_up(&self) -> bool {
         self.as_str().starts_with(MARK)

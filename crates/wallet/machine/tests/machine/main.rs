@@ -28,6 +28,7 @@ mod store;
 mod succession;
 mod sweeps;
 mod tiers;
+mod top_ups;
 mod turns;
 mod upgrade;
 mod verdicts;

@@ -405,7 +405,10 @@ impl Driver {
             action.check(self.handles.headers.keyring(), &self.wallet.account())?;
             let voided_at = book.voided_at(key)?;
             let is_tried = prepared.passes(voided_at);
-            let stored = book.order(key)?;
+            let stored = match (book.order(key)?, action) {
+                (Some(order), Action::TopUp(_)) => Some(book.as_top_up(order)?),
+                (stored, _) => stored,
+            };
             // A new try may have other details, also one that a later void ends.
             let stored = stored.filter(|it| match it.fate.has_failed() {
                 true => !is_tried && (it.action == *action || !prepared.terms.retry_failed),

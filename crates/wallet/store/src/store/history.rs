@@ -392,7 +392,9 @@ pub struct ShownOrder {
 impl ShownOrder {
     pub fn new((key, action): (Key, Action)) -> Self {
         let (kind, amount, memo, to) = match action {
-            Action::Pay(payment) => (Kind::Sent, payment.amount, payment.memo, Some(payment.to)),
+            Action::Pay(payment) | Action::TopUp(payment) => {
+                (Kind::Sent, payment.amount, payment.memo, Some(payment.to))
+            }
             Action::Mint(amount) => (Kind::Minted, amount, String::new(), None),
             Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
             Action::Govern(_) => (Kind::Governed, 0, String::new(), None),

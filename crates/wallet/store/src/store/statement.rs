@@ -373,6 +373,21 @@ impl Book {
             .collect())
     }
 
+    /// The file has a top-up that has committed as a payment. This gives it its own form again.
+    pub(crate) fn as_top_up(&self, mut order: StoredOrder) -> Result<StoredOrder, Error> {
+        if let (Action::Pay(payment), Fate::Committed(commit)) = (&order.action, &order.fate)
+            && let Some(summary) = self.summary(commit.nonce)?
+            && let Some(first) = self.body::<StoredOrder>(
+                "SELECT body FROM orders WHERE place = ?",
+                [summary.places.0],
+            )?
+            && matches!(first.action, Action::Mint(_))
+        {
+            order.action = Action::TopUp(payment.clone());
+        }
+        Ok(order)
+    }
+
     /// Files before version 5 did not keep each transaction's balance, and only the keys show it.
     pub(super) fn lacks_summaries(&self) -> Result<bool, Error> {
         let sql = "SELECT (SELECT min(nonce) FROM transactions) IS NOT (SELECT min(nonce) FROM statement)";

@@ -1,0 +1,71 @@
+//! `POST /v1/top-ups`.
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use super::{Town, serving::Server};
+
+#[tokio::test]
+async fn deposits_from_many_callers_are_minted_and_paid_once_on_any_device() {
+    let (town, issuer) = Town::start().await;
+    let (ann, server) = (town.person("ann").await, Server::start(&issuer).await);
+    let books = async |server: &Server| {
+        let (supply, balance) = (
+            server.ok("GET /v1/supply", json!({})),
+            server.ok("GET /v1/balance", json!({})),
+        );
+        [&supply.await["supply"], &balance.await["balance"]].map(|it| it.as_u64().unwrap())
+    };
+    let [supply, balance] = books(&server).await;
+    let deposit = |key: &str, amount: u64| json!({"to": ann.address, "amount": amount, "key": key});
+    let call = |it: u64| {
+        server.ok(
+            "POST /v1/top-ups",
+            deposit(&format!("deposit:{}", it / 2), 10),
+        )
+    };
+    let answers = join_all((0..80).map(call)).await;
+    assert_eq!(
+        answers.iter().filter(|it| it["repeat"] == false).count(),
+        40
+    );
+    server.ok("POST /v1/payments", deposit("plain", 3)).await;
+    server.kill().await;
+
+    let server = Server::start(&town.restore("second", &issuer).await).await;
+    let again = server
+        .ok("POST /v1/top-ups", deposit("deposit:0", 10))
+        .await;
+    assert!(
+        again["repeat"] == true && again["note"] == answers[0]["note"] && again["amount"] == 10
+    );
+    // A payment that minted nothing is no top-up.
+    for other in [deposit("deposit:0", 11), deposit("plain", 3)] {
+        assert_eq!(
+            server.ask("POST /v1/top-ups", other).await.1["code"],
+            "key_reused"
+        );
+    }
+    let mistyped = json!({"to": ann.address[..40], "amount": 1, "key": "typo"});
+    assert_eq!(
+        server.ask("POST /v1/top-ups", mistyped).await.1["code"],
+        "invalid"
+    );
+    assert_eq!(books(&server).await, [supply + 400, balance - 3]);
+    let statement = server.ok("GET /v1/statement", json!({})).await;
+    let rows = statement["movements"].as_array().unwrap().iter();
+    let is_mint = |it: &&Value| it["kind"] == "minted" && it["key"].is_null();
+    assert_eq!(
+        rows.filter(is_mint)
+            .map(|it| it["amount"].as_u64().unwrap())
+            .sum::<u64>(),
+        400
+    );
+
+    let customer = Server::start(&ann).await;
+    assert_eq!(
+        customer.ask("POST /v1/top-ups", deposit("own", 1)).await.1["code"],
+        "invalid"
+    );
+    town.network.finish().await;
+}

@@ -1,0 +1,88 @@
+//! Whatever becomes of the attempts, the supply grows by just the top-ups that are paid.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tally_wallet_machine::{Action, Failure, Payment};
+
+use crate::{
+    chain::ISSUER,
+    world::{Fate, World, is_attempt},
+};
+
+fn top_up(world: &World, amount: u64) -> Action {
+    Action::TopUp(Payment {
+        memo: "x".repeat(140),
+        ..Payment::new(world.keys(1).address(), amount)
+    })
+}
+
+#[test]
+fn top_ups_share_transactions_past_other_orders_and_within_the_supply() {
+    let mut world = World::new();
+    let (mut issuer, before) = (world.device(ISSUER), world.chain.tip().supply);
+    let half = (u64::MAX - before) / 2;
+    for number in 0..300 {
+        world.order(&mut issuer, &number.to_string(), top_up(&world, 2));
+        if number == 100 {
+            world.order(&mut issuer, "mint", Action::Mint(7));
+            world.tap(&mut issuer, "pay", world.keys(2).address(), 7);
+        }
+    }
+    for key in ["half", "too much"] {
+        world.order(&mut issuer, key, top_up(&world, half));
+    }
+    world.tap(&mut issuer, "overdraft", world.keys(2).address(), 1);
+    world.finish(&mut [&mut issuer]);
+    assert_eq!(issuer.outcome("too much"), Some(Err(Failure::Overflow)));
+    assert_eq!(issuer.outcome("overdraft"), Some(Err(Failure::Overdraft)));
+    assert_eq!(
+        (issuer.balance(), world.chain.tip().supply),
+        (0, before + 607 + half)
+    );
+    assert!(issuer.attempts().len() <= 5, "{}", issuer.attempts().len());
+}
+
+#[test]
+fn two_devices_that_restart_and_lose_answers_mint_each_deposit_once() {
+    for seed in 0..20 {
+        let (mut world, mut rng) = (World::seeded(seed), ChaCha8Rng::seed_from_u64(seed));
+        let (mut devices, before) = (
+            [0, 1].map(|_| world.device(ISSUER)),
+            world.chain.tip().supply,
+        );
+        for deposit in 1..=30 {
+            for device in &mut devices {
+                world.order(device, &deposit.to_string(), top_up(&world, deposit));
+                world.exchange(device);
+            }
+            let [first, second] = &mut devices;
+            match rng.random_range(0..6) {
+                0 => *first = first.restarted(),
+                1 => {
+                    let mut left = 2;
+                    second.network = Box::new(move |call| match is_attempt(call) && left > 0 {
+                        true => {
+                            left -= 1;
+                            Fate::LoseReply
+                        }
+                        false => Fate::Deliver,
+                    });
+                }
+                _ => world.run(rng.random_range(0..3), &mut [first, second]),
+            }
+        }
+        let [first, second] = &mut devices;
+        world.finish(&mut [first, second]);
+        assert_eq!(
+            world.chain.tip().supply,
+            before + (1..=30).sum::<u64>(),
+            "seed {seed}"
+        );
+        assert_eq!(
+            (world.notes_made(), world.restore(ISSUER).balance()),
+            (30, 0),
+            "seed {seed}"
+        );
+        assert!((1..=30).all(|it| matches!(second.outcome(&it.to_string()), Some(Ok(Some(_))))));
+    }
+}
