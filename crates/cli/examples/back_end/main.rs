@@ -1,6 +1,7 @@
 //! A payments company's back end under load, on a local network with timed proofs. Each job calls
 //! only what a user calls, so it can be pointed at any release's `tally`.
 
+mod notices;
 mod payers;
 mod region;
 mod sales;
@@ -30,6 +31,8 @@ struct Args {
 enum Job {
     /// One account takes sales and pays out at once.
     Sales(sales::Args),
+    /// Push notices for a long list.
+    Notices(notices::Args),
     /// The issuer tops up customers.
     TopUps(top_ups::Args),
 }
@@ -82,6 +85,7 @@ async fn main() -> Result<()> {
     };
     match args.job {
         Job::Sales(args) => sales::run(&setting, args).await,
+        Job::Notices(args) => notices::run(&setting, args).await,
         Job::TopUps(args) => top_ups::run(&setting, args).await,
     }
 }

@@ -18,11 +18,11 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 pub struct Payers(Vec<mpsc::UnboundedSender<(usize, Payment)>>);
 
 impl Payers {
-    /// They have the accounts from 2 on. `paid` is told the number and the height of each payment that has its receipt.
+    /// They have the accounts from 2 on. `paid` is told the number of each payment that has its receipt.
     pub fn start(
         network: &ClientFile,
         count: u64,
-        paid: impl Fn(usize, u64) + Send + Sync + 'static,
+        paid: impl Fn(usize) + Send + Sync + 'static,
     ) -> Result<Self> {
         let (client, paid) = (Client::to_network(network)?, Arc::new(paid));
         let start = |account| {
@@ -50,7 +50,7 @@ async fn pay(
     network: ClientFile,
     client: Client,
     mut given: mpsc::UnboundedReceiver<(usize, Payment)>,
-    paid: &impl Fn(usize, u64),
+    paid: &impl Fn(usize),
 ) -> Result<()> {
     let keyring = &network.keyring;
     let mut wallet = Wallet::funded(Keys::new(&seed(account), &keyring.network()), keyring);
@@ -64,13 +64,8 @@ async fn pay(
                         async move { (call, client.call(request).await) },
                     ));
                 }
-                Output::Event(Event::Committed {
-                    key, transaction, ..
-                }) => {
-                    paid(
-                        usize::from_str_radix(key.as_str(), 16)?,
-                        transaction.receipt.header().height,
-                    );
+                Output::Event(Event::Committed { key, .. }) => {
+                    paid(usize::from_str_radix(key.as_str(), 16)?);
                 }
                 Output::Event(Event::Failed { key, failure }) => bail!("{key}: {failure}"),
                 _ => {}

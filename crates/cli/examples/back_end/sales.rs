@@ -134,7 +134,7 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
     let (live, paid_out) = (args.rate * args.seconds, args.out * args.seconds);
     let sales: Arc<[Sale]> = (0..args.backlog + live).map(|_| Sale::default()).collect();
     let receipts = sales.clone();
-    let paid = move |it: usize, _| _ = receipts[it].paid.set(Instant::now());
+    let paid = move |it: usize| _ = receipts[it].paid.set(Instant::now());
     let payers = Arc::new(Payers::start(&setting.network, 16, paid)?);
     for sale in 0..args.backlog {
         payers.pay(sale, unstamped(shop, sale).payment(None)?);

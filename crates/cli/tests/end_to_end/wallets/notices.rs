@@ -157,3 +157,51 @@ async fn a_place_just_past_the_first_tip_is_not_called_lost() {
     let mut notices = Notices::start(&town, &[&file, "--after", &after.to_string()]);
     assert_eq!(notices.line().await["height"], after + 1);
 }
+
+#[tokio::test]
+async fn changes_count_as_they_are_appended_and_after_a_restart() {
+    let (town, issuer) = Town::start().await;
+    let [ann, bob, cat] = [
+        town.person("ann").await,
+        town.person("bob").await,
+        town.person("cat").await,
+    ];
+    let (file, changes) = (town.write("users", &ann.address), town.write("changes", ""));
+    let append = |text: &str| {
+        let mut log = std::fs::File::options()
+            .append(true)
+            .open(&changes)
+            .unwrap();
+        std::io::Write::write_all(&mut log, text.as_bytes()).unwrap();
+    };
+    let mut notices = Notices::start(&town, &[&file, "--changes", &changes]);
+    notices.line().await;
+    // A line that is half written is neither bad nor passed over.
+    append(&format!("+{}", &bob.address[..40]));
+    notices.expect(&issuer.pay(&ann, 1, &[]).await, &ann).await;
+    append(&format!("{}\n", &bob.address[40..]));
+    let cursor = notices.expect(&issuer.pay(&bob, 1, &[]).await, &bob).await;
+    drop(notices);
+
+    append(&format!("{}\n", cat.address));
+    let missed = issuer.pay(&cat, 1, &[]).await;
+    append(&format!("-{}\n", cat.address));
+    let mut notices = Notices::start(&town, &[&file, "--changes", &changes, "--after", &cursor]);
+    notices.expect(&missed, &cat).await;
+    // One that is written anew, and is no shorter, is read from its start.
+    town.write(
+        "changes",
+        format!("{}\nnonsense\n{}", issuer.address, "\n".repeat(999)),
+    );
+    notices
+        .expect(&ann.pay(&issuer, 1, &[]).await, &issuer)
+        .await;
+    let mut refused = Notices::start(&town, &[&file, "--changes", &changes]).process;
+    assert!(
+        !timeout(PATIENCE, refused.wait())
+            .await
+            .unwrap()
+            .unwrap()
+            .success()
+    );
+}
