@@ -101,9 +101,9 @@ impl OpenWallet {
             let (mut page, read_to) = self.read_from_cursor(|| read(limit)).await?;
             let is_unsure = |it: &Arrival| it.request.is_some() && it.height > read_to;
             if let Some(first) = page.iter().position(is_unsure) {
-                match self.catch_up().await? {
-                    None => page = read(page.len()).await?.0,
-                    Some(_) => page.truncate(first),
+                match self.unless_on_a_backlog(self.catch_up()).await? {
+                    Some(None) => page = read(page.len()).await?.0,
+                    None | Some(Some(_)) => page.truncate(first),
                 }
             }
             Ok(page)

@@ -3,6 +3,7 @@
 mod arrivals;
 mod balance;
 mod book;
+mod bulk;
 mod cipher;
 mod counts;
 mod create;
@@ -280,8 +281,10 @@ impl Store {
         self.check_unchanged()?;
         let (mut keys, mut mark) = (&self.keys, self.mark.clone());
         mark.progress.doubt_clock(self.clock_doubt);
-        for change in changes {
+        let written = bulk::put_first(&self.book, &keys.account(), changes)?;
+        for (place, change) in changes.iter().enumerate() {
             match change {
+                Change::Note(_) if written.contains(&place) => {}
                 Change::Keys(new) => {
                     put_keys(&db, new)?;
                     keys = new;
@@ -320,6 +323,9 @@ impl Store {
                 Change::Settled(settled) => {
                     let cancels = self.book.possible_cancels(settled)?;
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
+                    if !written.contains(&place) {
+                        write::put_consumed(&db, settled)?;
+                    }
                     voids::date_cancels(&db, &cancels)?;
                     voids::answer_cancels(&self.book, settled)?;
                     dropped::forget_answered(&self.book, settled)?;

@@ -21,7 +21,7 @@ pub use self::{
 use super::{
     Book, Incoming, Store,
     cursors::Cursors,
-    rows::{column, pack},
+    rows::{column, pack, unpack},
     vault::Vault,
     write::{SAFE_WRITES, put, run},
 };
@@ -204,35 +204,58 @@ impl<'a> Judge<'a> {
             return Ok(Incoming::new(cursor, held));
         };
         if !self.requests.contains_key(id) {
-            self.requests.insert(id.to_owned(), self.payments_of(id)?);
+            let claimed = (cursor > 0).then_some((cursor, held));
+            self.requests
+                .insert(id.to_owned(), self.payments_beside(id, claimed)?);
         }
         Ok(self.requests[id].judge(cursor, held))
     }
 
     fn payments_of(&self, id: &str) -> Result<RequestPayments, Error> {
+        self.payments_beside(id, None)
+    }
+
+    /// Most requests have one payment. If that is at hand as `claimed`, one query finds the rest.
+    fn payments_beside(
+        &self,
+        id: &str,
+        claimed: Option<(u64, &HeldNote)>,
+    ) -> Result<RequestPayments, Error> {
+        let mut query = self.book.connection.prepare_cached(
+            "SELECT (SELECT body FROM made_requests WHERE id = ?1), (SELECT time_ms FROM withdrawn_requests WHERE id = ?1),
+                (SELECT nullif(clock_ms, 0) FROM voided WHERE key = ?2), (SELECT settled_by FROM closed_requests WHERE id = ?1),
+                (SELECT iif(count(*) = 1, min(position), NULL) FROM requests WHERE id = ?1)",
+        )?;
+        let values = [id, &PaymentRequest::withdrawal_key(id).to_string()];
+        let (uri, withdrawn_ms, withdrawal_clock_ms, closed_by, only): (
+            Option<Vec<u8>>,
+            _,
+            _,
+            Option<_>,
+            Option<u64>,
+        ) = query.query_one(values, |row| row.try_into())?;
+        let request = uri.map(|it| unpack::<String>(&it)?.parse().or(Err(Error::Damaged)));
         let mut found = RequestPayments {
-            request: self.book.made_request(id)?,
-            withdrawn_ms: self.book.withdrawn_at(id)?,
-            withdrawal_clock_ms: self.book.withdrawal_clock(id)?,
-            closed_by: self.book.closed_by(id)?,
+            request: request.transpose()?,
+            withdrawn_ms,
+            withdrawal_clock_ms,
+            closed_by: closed_by.map(Hash),
             keys: self.keys.clone(),
             payments: Vec::new(),
             first_stamped: None,
             settling: None,
             highs: Vec::new(),
         };
-        let mut query = self.book.connection.prepare_cached(
-            "SELECT cursor, body FROM requests JOIN consumed USING (position)
-                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
-        )?;
-        let (cursors, mut rows, mut most) = (self.cursors, query.query([id])?, 0);
-        while let Some(row) = rows.next()? {
-            let held: HeldNote = column(row, 1)?;
+        found.payments = match claimed.filter(|(_, held)| only == Some(held.position)) {
+            Some((cursor, held)) => vec![(cursor, held.clone())],
+            None => self.claimed_under(id)?,
+        };
+        let mut most = 0;
+        for (at, (_, held)) in found.payments.iter().enumerate() {
             if held.note.amount > most {
                 most = held.note.amount;
-                found.highs.push(found.payments.len());
+                found.highs.push(at);
             }
-            found.payments.push((cursors.of(row.get(0)?), held));
         }
         found.first_stamped = found
             .payments
@@ -243,6 +266,17 @@ impl<'a> Judge<'a> {
             .iter()
             .position(|(_, held)| found.meets_terms(held));
         Ok(found)
+    }
+
+    fn claimed_under(&self, id: &str) -> Result<Vec<(u64, HeldNote)>, Error> {
+        let mut query = self.book.connection.prepare_cached(
+            "SELECT cursor, body FROM requests JOIN consumed USING (position)
+                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
+        )?;
+        let claimed = query.query_and_then([id], |row| {
+            Ok((self.cursors.of(row.get(0)?), column(row, 1)?))
+        })?;
+        claimed.collect()
     }
 }
 

@@ -123,8 +123,11 @@ pub(super) fn put_settled(
     };
     let sql = "REPLACE INTO transactions VALUES (?, ?)";
     run(db, sql, params![nonce, pack(&transaction)])?;
-    let keys = put_transacted(db, genesis, &Transacted::of(settled))?;
-    let first = first_place(nonce, settled.receipt.header());
+    put_transacted(db, genesis, &Transacted::of(settled))
+}
+
+pub(super) fn put_consumed(db: &Connection, settled: &Settled) -> Result<(), Error> {
+    let first = first_place(settled.intent.nonce(), settled.receipt.header());
     for (&position, cursor) in settled.consumed.iter().zip(first..) {
         run(
             db,
@@ -133,7 +136,7 @@ pub(super) fn put_settled(
         )?;
         close_note(db, position)?;
     }
-    Ok(keys)
+    Ok(())
 }
 
 /// Its orders, its voids and its row of the statement. Returns the number of those orders.

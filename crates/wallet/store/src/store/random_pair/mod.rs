@@ -1,6 +1,7 @@
 //! Two files of one shop, through kills, cuts, old backups, restores, closings and lost blocks. No
 //! final answer may change, and the saved statements together must be those of a file that never closes.
 
+mod bulk;
 mod events;
 mod ledger;
 
