@@ -25,6 +25,7 @@ from wallet_api import AuthenticatedClient, models
 from wallet_api.api.default import (
     cancel,
     get_balance,
+    get_events,
     get_health,
     get_history,
     get_incoming,
@@ -32,6 +33,7 @@ from wallet_api.api.default import (
     get_receipt,
     get_request,
     get_statement,
+    list_requests,
     make_request,
     pay,
     pay_each,
@@ -165,6 +167,16 @@ def test_payments_are_taken_refunded_and_reconciled(customer, tmp_path):
                 break
         assert len({it.note for it in entries}) == len(entries) == 44
         assert entries[0].key == "deposit"
+
+        events, after = [], {}
+        while "request.expired" not in (kinds := [it.type_ for it in events]) or len(events) < 46:
+            page = shop(get_events, limit=11, wait_ms=60_000, **after)
+            assert page.events
+            events, after = events + page.events, {"cursor": page.cursor}
+        counts = [kinds.count(f"payment.{it}") for it in ["received", "refunded", "sent"]]
+        assert counts == [40, 3, 1]
+        listed = shop(list_requests, status=models.RequestStatus.PAID).requests
+        assert {it.id: it.refunded for it in listed if it.refunded} == {"order-1": 101}
 
         metrics = shop.raw("GET", "/metrics").text
         assert f"tally_wallet_balance {balance}" in metrics

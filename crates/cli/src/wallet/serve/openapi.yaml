@@ -44,6 +44,19 @@ paths:
           description: The request
           content: {application/json: {schema: {$ref: "#/components/schemas/RequestState"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/requests/list:
+    get:
+      operationId: listRequests
+      summary: The one-time requests that this server or its partner has made, in the order of their ids
+      parameters:
+        - {name: status, in: query, description: Only those, schema: {$ref: "#/components/schemas/RequestStatus"}}
+        - {name: cursor, in: query, description: The last page's `next`, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+      responses:
+        "200":
+          description: One page. With `status`, a page before the last may be empty
+          content: {application/json: {schema: {$ref: "#/components/schemas/RequestPage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/requests/withdrawals:
     post:
       operationId: withdrawRequest
@@ -107,6 +120,18 @@ paths:
         "200":
           description: All are committed
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Commit"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/top-ups:
+    post:
+      operationId: topUp
+      summary: As the issuer, mint money and pay it to a customer, both or neither. Calls that wait together share a transaction
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TopUp"}}}
+      responses:
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/mints:
     post:
@@ -463,6 +488,19 @@ paths:
           description: The payments from the oldest on
           content: {application/json: {schema: {$ref: "#/components/schemas/ArrivalsPage"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/events:
+    get:
+      operationId: getEvents
+      summary: Every change of the account after a cursor, in order
+      parameters:
+        - {name: cursor, in: query, description: "The last page's or event's `cursor`. With none, they begin after the closed periods", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: wait_ms, in: query, description: How long to wait for one, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
+      responses:
+        "200":
+          description: The events from the oldest on
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/history:
     get:
       operationId: getHistory
@@ -531,6 +569,15 @@ webhooks:
         content: {application/json: {schema: {$ref: "#/components/schemas/Notification"}}}
       responses:
         "2XX": {description: It is taken}
+  events:
+    post:
+      summary: With --events-webhook, each event is posted in order and at least once, until the answer is 2xx
+      description: It is signed as standardwebhooks.com specifies. Keep the `id` of each event that you have handled.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EventNotification"}}}
+      responses:
+        "2XX": {description: It is taken}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "The text of the token file, or for a GET that of the read-only token"}
@@ -565,7 +612,7 @@ components:
         expires: {type: [integer, "null"], format: int64, description: Seconds since 1970}
     RequestState:
       type: object
-      required: [id, status, uri, amount, expires, settled_by, payments]
+      required: [id, status, uri, amount, expires, settled_by, refunded, payments]
       properties:
         id: {type: string}
         status: {type: string, enum: [open, paid, expired, withdrawn, closed, conflict, made_elsewhere], description: "It stays open while its payment waits to be claimed, and expires by the date of a block. With closed, it was paid in a closed period. With conflict, another device gave the id another amount, and that link was paid. With made_elsewhere, another device made it and no payment carries its terms"}
@@ -573,7 +620,150 @@ components:
         amount: {type: [integer, "null"], format: int64}
         expires: {type: [integer, "null"], format: int64, description: Seconds since 1970}
         settled_by: {type: [string, "null"], description: The first claimed payment that met the terms of its link}
+        refunded: {type: integer, format: int64, description: How much of that payment has been given back}
         payments: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Incoming"}}
+    RequestStatus: {type: string, enum: [open, paid, expired, withdrawn, closed, conflict, made_elsewhere]}
+    ListedRequest:
+      type: object
+      description: A RequestState without its link
+      required: [id, status, amount, expires, settled_by, refunded, payments]
+      properties:
+        id: {type: string}
+        status: {$ref: "#/components/schemas/RequestStatus"}
+        amount: {type: [integer, "null"], format: int64}
+        expires: {type: [integer, "null"], format: int64}
+        settled_by: {type: [string, "null"]}
+        refunded: {$ref: "#/components/schemas/Whole"}
+        payments: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Incoming"}}
+    RequestPage:
+      type: object
+      required: [requests, next]
+      properties:
+        requests: {type: array, items: {$ref: "#/components/schemas/ListedRequest"}}
+        next: {type: [string, "null"], description: The cursor of the next page if there is one}
+    Event:
+      oneOf:
+        - {$ref: "#/components/schemas/ReceivedEvent"}
+        - {$ref: "#/components/schemas/MovedEvent"}
+        - {$ref: "#/components/schemas/RefundedEvent"}
+        - {$ref: "#/components/schemas/FailedEvent"}
+        - {$ref: "#/components/schemas/RequestEvent"}
+        - {$ref: "#/components/schemas/LossEvent"}
+    ReceivedEvent:
+      type: object
+      description: A payment has been claimed
+      required: [type, id, cursor, height, time_ms, data]
+      properties:
+        type: {type: string, enum: [payment.received]}
+        id: {type: string, description: The same each time that the event is given}
+        cursor: {type: string, description: Gives the events after this one}
+        height: {type: [integer, "null"], format: int64, description: Of the account's transaction if one made it}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        data: {$ref: "#/components/schemas/Incoming"}
+    MovedEvent:
+      type: object
+      description: A payment has been made, or the statement has another kind of row
+      required: [type, id, cursor, height, time_ms, data]
+      properties:
+        type: {type: string, enum: [payment.sent, balance.changed]}
+        id: {type: string, description: The same each time that the event is given}
+        cursor: {type: string, description: Gives the events after this one}
+        height: {type: [integer, "null"], format: int64, description: Of the account's transaction if one made it}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        data: {$ref: "#/components/schemas/Movement"}
+    RefundedEvent:
+      type: object
+      description: A payment has been given back, whole or in part
+      required: [type, id, cursor, height, time_ms, data]
+      properties:
+        type: {type: string, enum: [payment.refunded]}
+        id: {type: string, description: The same each time that the event is given}
+        cursor: {type: string, description: Gives the events after this one}
+        height: {type: [integer, "null"], format: int64, description: Of the account's transaction if one made it}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        data: {$ref: "#/components/schemas/MadeRefund"}
+    FailedEvent:
+      type: object
+      description: No order under a key commits, unless it is tried again with `again`
+      required: [type, id, cursor, height, time_ms, data]
+      properties:
+        type: {type: string, enum: [payment.failed]}
+        id: {type: string, description: The same each time that the event is given}
+        cursor: {type: string, description: Gives the events after this one}
+        height: {type: [integer, "null"], format: int64, description: Of the account's transaction if one made it}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        data: {$ref: "#/components/schemas/FailedKey"}
+    RequestEvent:
+      type: object
+      description: A request has ended unpaid
+      required: [type, id, cursor, height, time_ms, data]
+      properties:
+        type: {type: string, enum: [request.expired, request.withdrawn]}
+        id: {type: string, description: The same each time that the event is given}
+        cursor: {type: string, description: Gives the events after this one}
+        height: {type: [integer, "null"], format: int64, description: Of the account's transaction if one made it}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        data: {$ref: "#/components/schemas/EndedRequest"}
+    LossEvent:
+      type: object
+      description: The network was restored from a backup
+      required: [type, id, cursor, height, time_ms, data]
+      properties:
+        type: {type: string, enum: [blocks.lost]}
+        id: {type: string, description: The same each time that the event is given}
+        cursor: {type: string, description: Gives the events after this one}
+        height: {type: [integer, "null"], format: int64, description: Of the account's transaction if one made it}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        data: {$ref: "#/components/schemas/LostBlocks"}
+    MadeRefund:
+      allOf:
+        - {$ref: "#/components/schemas/Movement"}
+        - type: object
+          required: [refund_of, refunded_request]
+          properties:
+            refund_of: {type: [string, "null"], description: "The payment that it gives back, unless that is in a closed period"}
+            refunded_request: {type: [string, "null"], description: The request that that one paid}
+    FailedKey:
+      type: object
+      required: [key, code]
+      properties:
+        key: {type: string}
+        code: {type: string, description: "As in a Refusal. It is voided if this server's file does not know why"}
+    EndedRequest:
+      type: object
+      required: [request, amount]
+      properties:
+        request: {type: string, description: Its id}
+        amount: {type: [integer, "null"], format: int64}
+        expires: {type: [integer, "null"], format: int64, description: "Only if it has expired, in seconds since 1970"}
+    LostBlocks:
+      type: object
+      required: [after_height]
+      properties:
+        after_height: {type: integer, format: int64, description: The earlier events with a greater height are void}
+    EventPage:
+      type: object
+      required: [events, cursor]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        cursor: {type: string, description: To pass next}
+    EventNotification:
+      type: object
+      required: [type, events, cursor]
+      properties:
+        type: {type: string, enum: [events]}
+        events: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Event"}}
+        cursor: {type: string}
+    TopUp:
+      type: object
+      additionalProperties: false
+      required: [to, amount, key]
+      properties:
+        to: {type: string, description: An address}
+        amount: {$ref: "#/components/schemas/Amount"}
+        key: {$ref: "#/components/schemas/Key"}
+        memo: {$ref: "#/components/schemas/Memo"}
+        again: {type: boolean, default: false, description: Try the key again if it has failed or was cancelled}
     Payment:
       type: object
       additionalProperties: false
@@ -901,6 +1091,7 @@ components:
         held: {type: integer, format: int64, description: In holds that it has given and that have not ended}
         mandated: {type: integer, format: int64, description: The same for mandates}
         statements_void_after: {type: integer, format: int64, description: "Only if blocks of a closed period were lost. In statements saved before that, the rows after this height are void"}
+        catching_up: {type: boolean, description: "The server is reading a backlog of notes, and these figures go only as far as it has read"}
         unsearched_notes: {type: integer, format: int64, description: "Only if `restore` was cut off. Run it again, since one of these may be a payment"}
     Incoming:
       type: object
@@ -1014,6 +1205,7 @@ components:
         revocable: {type: boolean, description: It is unclaimed and its sender may take it back}
         transaction: {type: [string, "null"], description: Of this account's orders only}
         note: {type: [string, "null"], description: The payment's id}
+        refunded: {type: integer, format: int64, description: "How much of a received payment has been given back, if it was looked up by itself"}
         payer: {type: [string, "null"], description: "The account that made a received payment, if that was asked for"}
         request: {type: [string, "null"]}
     HistoryPage:
