@@ -15,7 +15,11 @@ mod reads;
 mod recoveries;
 mod webhooks;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use anyhow::{Context, Result, ensure};
 use axum::{
@@ -102,6 +106,8 @@ struct Api {
     news: News,
     /// Set once somebody reads events, here or on the partner.
     keeps_events: SetOnce<()>,
+    /// It had all of any partner's requests when it last looked for those that have ended.
+    has_ended_every_request: AtomicBool,
     rewinds: mpsc::Sender<webhooks::AskedRewind>,
 }
 
@@ -151,6 +157,7 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         wallet: open,
         has_webhook: webhook.is_some(),
         news: News::default(),
+        has_ended_every_request: pair.is_none().into(),
         keeps_events: SetOnce::new_with(keeps_events.then_some(())),
         wallet_file: wallet.path.clone(),
         rewinds,

@@ -6,8 +6,9 @@ use serde_json::{Value, json};
 use super::{Town, serving::Server};
 
 #[tokio::test]
-async fn deposits_from_many_callers_are_minted_and_paid_once_on_any_device() {
+async fn deposits_from_many_callers_are_minted_and_paid_once_also_from_a_backup() {
     let (town, issuer) = Town::start().await;
+    let backup = std::fs::read(&issuer.file).unwrap();
     let (ann, server) = (town.person("ann").await, Server::start(&issuer).await);
     let books = async |server: &Server| {
         let (supply, balance) = (
@@ -32,7 +33,8 @@ async fn deposits_from_many_callers_are_minted_and_paid_once_on_any_device() {
     server.ok("POST /v1/payments", deposit("plain", 3)).await;
     server.kill().await;
 
-    let server = Server::start(&town.restore("second", &issuer).await).await;
+    std::fs::write(&issuer.file, backup).unwrap();
+    let server = Server::start(&issuer).await;
     let again = server
         .ok("POST /v1/top-ups", deposit("deposit:0", 10))
         .await;

@@ -3,20 +3,29 @@
 use tally_timing::unix_time;
 
 use super::OpenWallet;
-use crate::{Book, Error, EventPage, RequestPage, RequestStatus, store::ReadTo};
+use crate::{
+    Book, Error, EventPage, RequestPage, RequestStatus,
+    store::{ReadTo, Source},
+};
 
 impl OpenWallet {
     /// Up to `limit` events after `cursor`, or else after the closed periods. It holds the requests
     /// that have expired or were withdrawn as far as [`end_requests`](Self::end_requests) has found them.
+    /// `has_every_request` is false in a pair, unless that last ran while the two were paired.
     pub async fn account_events(
         &self,
         cursor: Option<&str>,
         limit: usize,
+        has_every_request: bool,
     ) -> Result<EventPage, Error> {
+        let source = Source {
+            run: self.run,
+            has_every_request,
+        };
         let read = || {
             let cursor = cursor.map(str::to_owned);
             self.read_unhidden(move |book: &Book, agreed| {
-                let (page, mut unseen) = book.events(cursor.as_deref(), limit)?;
+                let (page, mut unseen) = book.events(cursor.as_deref(), limit, source)?;
                 unseen.retain(|at| *at >= agreed);
                 Ok((page, unseen))
             })

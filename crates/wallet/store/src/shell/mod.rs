@@ -103,6 +103,8 @@ pub struct OpenWallet {
     has_caught_up: AtomicBool,
     /// The chain clock that the file had seen before any wait for it.
     first_seen_ms: u64,
+    /// Drawn at each opening.
+    run: u32,
 }
 
 impl OpenWallet {
@@ -183,6 +185,7 @@ impl OpenWallet {
             client: Mutex::new(client),
             has_caught_up: AtomicBool::new(false),
             first_seen_ms,
+            run: rand::random(),
         };
         let (path, handles) = (path.to_owned(), wallet.handles());
         let (answer, opened) = oneshot::channel();

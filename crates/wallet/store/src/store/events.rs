@@ -3,6 +3,10 @@
 //! It merges two lists that only grow: what the account's transactions did, which the ledger fixes,
 //! and the [endings](super::requests) of its requests. A cursor holds a place in each, so **a reader
 //! misses nothing on any file of the account**, though two files may interleave the lists differently.
+//!
+//! A file that lacks some requests, or has learned of some late, can take a reader past an ending that another
+//! file has in its own place. Its cursors then also hold the last place that was sure. Any other file goes
+//! back to that, so an ending may come twice.
 
 mod transactions;
 
@@ -90,6 +94,17 @@ struct Place {
     transaction: [u8; 4],
     passed: u16,
     ending: EndingPlace,
+    /// The run that took it further than is sure, and the last place that was.
+    doubt: Option<(u32, EndingPlace)>,
+}
+
+/// What the file cannot tell of itself.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Source {
+    /// Tells it from every other file, and from its own backups.
+    pub run: u32,
+    /// It had all of its partner's requests when it last looked for endings, or it has no partner.
+    pub has_every_request: bool,
 }
 
 impl Place {
@@ -154,19 +169,33 @@ impl Book {
         &self,
         cursor: Option<&str>,
         limit: usize,
+        source: Source,
     ) -> Result<(EventPage, Vec<u64>), Error> {
         let _snapshot = self.whole_snapshot()?;
         if self.lacks_summaries()? {
             return Err(Error::NotRead);
         }
         let (mut reader, mut unseen) = (self.reader_at(cursor)?, Vec::new());
+        if let Some((_, sure)) = reader.at.doubt.take_if(|(run, _)| *run != source.run) {
+            reader.at.ending = sure;
+        }
         let mut ending = self.ending_after(reader.at.ending)?;
+        let is_sure = |next: &Option<(EndingPlace, _, _)>| {
+            Ok::<_, Error>(
+                source.has_every_request && self.is_past_displaced(next.as_ref().map(|it| it.0))?,
+            )
+        };
+        if reader.at.doubt.is_some() && is_sure(&ending)? {
+            reader.at.doubt = None;
+        }
         while reader.events.len() < limit {
             let next = self.summary(reader.at.next_nonce())?;
             let is_due = |it: &mut (_, u64, _)| next.as_ref().is_none_or(|next| it.1 < next.nonce);
             if let Some((place, _, found)) = ending.take_if(is_due) {
-                reader.push_ending(place, found);
                 ending = self.ending_after(place)?;
+                let doubt = reader.at.doubt.unwrap_or((source.run, reader.at.ending));
+                reader.at.doubt = (!is_sure(&ending)?).then_some(doubt);
+                reader.push_ending(place, found);
                 continue;
             }
             let Some(row) = next else { break };
@@ -251,6 +280,7 @@ impl Book {
             let rest = Place {
                 restored_s: at.restored_s,
                 ending: at.ending,
+                doubt: at.doubt,
                 ..start
             };
             return Err(Error::PeriodClosed {

@@ -62,6 +62,7 @@ pub use self::{
     },
 };
 pub(crate) use self::{
+    events::Source,
     holds::HoldReader,
     requests::{ReadTo, WithdrawalStep},
     statement::UnreadableNote,

@@ -102,7 +102,7 @@ impl EventWebhook {
         let (pages, mut read) = mpsc::channel::<EventPage>(1);
         // An unanswered first post may be booked too, and only a cursor shows that its blocks were lost since.
         while taken.borrow().is_none() {
-            match api.wallet.account_events(None, 0).await {
+            match api.events(None, 0).await {
                 Ok(start) => {
                     files::write_json(&self.file, &start.cursor)?;
                     taken.send_replace(Some(start.cursor));
@@ -161,11 +161,7 @@ async fn read_pages(
     loop {
         let room = pages.reserve().await?;
         news.mark_unchanged();
-        match api
-            .wallet
-            .account_events(cursor.as_deref(), EVENTS_A_READ)
-            .await
-        {
+        match api.events(cursor.as_deref(), EVENTS_A_READ).await {
             Ok(page) => {
                 let is_last = page.events.len() < EVENTS_A_READ;
                 if cursor.replace(page.cursor.clone()).as_ref() != Some(&page.cursor) {

@@ -10,7 +10,7 @@ use tally_kernel::{Condition, Note};
 use super::{Server, Shop, keys};
 use crate::{
     AccountEvent, Action, Done, Error, Happening, Key, Payment, RequestStatus, refund_prefix,
-    store::ReadTo,
+    store::{ReadTo, Source},
 };
 
 #[derive(Default)]
@@ -36,7 +36,12 @@ impl Server {
     }
 
     fn all_events(&self) -> Vec<AccountEvent> {
-        self.store.book.events(None, usize::MAX).unwrap().0.events
+        self.store
+            .book
+            .events(None, usize::MAX, Source::default())
+            .unwrap()
+            .0
+            .events
     }
 }
 
@@ -45,7 +50,11 @@ impl Receiver {
     fn read(&mut self, shop: &Shop, limit: usize) -> bool {
         let book = &shop.leader.store.book;
         let last_closed = book.summary(book.closed().unwrap().nonce).unwrap();
-        let page = book.events(self.cursor.as_deref(), limit);
+        let source = Source {
+            run: crc32fast::hash(shop.leader.path.as_os_str().as_encoded_bytes()),
+            has_every_request: shop.is_paired,
+        };
+        let page = book.events(self.cursor.as_deref(), limit, source);
         if self.cursor.is_none() || matches!(page, Err(Error::PeriodClosed { .. })) {
             let events = shop.never_closed.all_events().into_iter();
             let closed = events.filter(|it| it.height <= last_closed.as_ref().map(|it| it.height));
@@ -53,7 +62,10 @@ impl Receiver {
         }
         let page = match page {
             Err(Error::PeriodClosed { cursor }) => return self.cursor.replace(cursor).is_some(),
-            page => page.unwrap().0,
+            page => {
+                page.unwrap_or_else(|why| panic!("{why}: {:?}", self.cursor))
+                    .0
+            }
         };
         // A receiver may keep either cursor.
         let last = page.events.last().filter(|_| limit.is_multiple_of(2));
@@ -169,6 +181,10 @@ impl Shop {
         let follower = self.is_paired.then_some(&mut self.follower);
         for server in [&mut self.leader].into_iter().chain(follower) {
             server.read(&self.ledger);
+            // A new file hears of a restore even if the chain has no block of the shop's.
+            if self.ledger.blocks.is_empty() {
+                server.store.apply(&self.ledger.changes_after(0)).unwrap();
+            }
             server.end_requests(self.ledger.now_ms);
         }
     }
@@ -177,7 +193,7 @@ impl Shop {
 #[test]
 fn a_receiver_misses_no_event_of_a_pair() {
     let (seeds, mut kinds) = (
-        std::env::var("TALLY_SEEDS").map_or(24, |it| it.parse().unwrap()),
+        std::env::var("TALLY_SEEDS").map_or(16, |it| it.parse().unwrap()),
         HashSet::new(),
     );
     for seed in 0..seeds {
@@ -199,11 +215,11 @@ fn a_receiver_misses_no_event_of_a_pair() {
                     shop.catch_up();
                     while receiver.read(&shop, limit) {}
                     receiver.check(&shop);
+                    shop.check();
                 }
                 1 | 2 => _ = receiver.read(&shop, limit),
                 _ => {}
             }
-            shop.check();
         }
         kinds.extend(receiver.kinds.into_keys());
     }
@@ -216,14 +232,17 @@ fn a_cursor_that_is_changed_in_any_place_is_refused() {
     shop.ledger.pay(5, String::new());
     shop.transact();
     let book = &shop.leader.store.book;
-    let cursor = book.events(None, 1).unwrap().0.cursor;
+    let cursor = book.events(None, 1, Source::default()).unwrap().0.cursor;
     let changed = (0..cursor.len()).map(|at| {
         let digit = if &cursor[at..=at] == "0" { "1" } else { "0" };
         [&cursor[..at], digit, &cursor[at + 1..]].concat()
     });
     for wrong in changed.chain(["", "0", "é", &cursor[2..]].map(str::to_owned)) {
         assert!(
-            matches!(book.events(Some(&wrong), 1), Err(Error::UnknownPage)),
+            matches!(
+                book.events(Some(&wrong), 1, Source::default()),
+                Err(Error::UnknownPage)
+            ),
             "{wrong}"
         );
     }

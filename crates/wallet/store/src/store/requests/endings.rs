@@ -41,6 +41,8 @@ struct Sweep {
     shown_to_ms: u64,
     /// Of the chain by which the requests were judged.
     restored_ms: u64,
+    /// No ending after this date has another place than its own.
+    displaced_to_ms: u64,
 }
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -98,6 +100,15 @@ impl Book {
             Ok((EndingPlace { at_ms, name }, row.get(2)?, column(row, 3)?))
         })?;
         rows.next().transpose()
+    }
+
+    /// Whether a reader whose next ending is `next` has had all that are out of their own places.
+    pub(in crate::store) fn is_past_displaced(
+        &self,
+        next: Option<EndingPlace>,
+    ) -> Result<bool, Error> {
+        let sweep = self.optional_setting::<Sweep>(SWEEP)?.unwrap_or_default();
+        Ok(next.map_or(sweep.shown_to_ms + 1, |it| it.at_ms) > sweep.displaced_to_ms)
     }
 
     /// When the next request is to be looked at.
@@ -180,6 +191,9 @@ impl Store {
             let request: PaymentRequest =
                 column::<String>(row, 2)?.parse().or(Err(Error::Damaged))?;
             if let Some(due_ms) = due_ms(request.expires, row.get(3)?) {
+                if due_ms < earliest_ms {
+                    sweep.displaced_to_ms = earliest_ms;
+                }
                 book.put_due(due_ms.max(earliest_ms), &row.get::<_, String>(1)?)?;
             }
             (sweep.row, count, has_changed) = (row.get(0)?, count + 1, true);
