@@ -92,7 +92,7 @@ enum Command {
     /// Print each final payment as a line of JSON, whether or not it is claimed.
     Arrivals(watch::ArrivalsArgs),
     /// Let many programs on this machine pay, refund and read payments, over HTTP.
-    Serve(serve::Args),
+    Serve(Box<serve::Args>),
     /// Pay every row of a CSV file. It is safe to run again.
     Payout(payout::Args),
     /// Make a payment request, as a URI and a QR code.
@@ -178,7 +178,7 @@ async fn execute(wallet: &WalletArgs, command: Command) -> Result<()> {
         Command::Refund(args) => pay::refund(wallet, args).await,
         Command::Holds(command) => holds::run(wallet, command).await,
         Command::ExportView => setup::export_view(wallet).await,
-        Command::Serve(args) => serve::run(wallet, args).await,
+        Command::Serve(args) => serve::run(wallet, *args).await,
         Command::Claim { receipt } => claim::claim(wallet, receipt).await,
         Command::Reclaim { key } => claim::reclaim(wallet, key).await,
         Command::History(args) => history::run(wallet, args).await,
