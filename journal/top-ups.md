@@ -13,7 +13,7 @@ The kernel lets one transaction mint and pay. What binds is the record: 0.5.0 an
 | The server mints a float, and pays from it | The supply is then not the deposits |
 | A new kind of order in the record | It would shut out the issuer's other devices until they are updated |
 | A mint in the record for each key | A released device would count the sum once for each |
-| **Payments, after one mint under a made-up key** | Built. The record has only kinds that those releases know. I did not run one against it |
+| **Payments, after one mint under a made-up key** | Built. The record has only kinds that those releases know. A device of 0.6.0 printed the right statement after four, and called a payment under one of their keys a repeat |
 
 A top-up has a form of its own only until it commits. A repeat tells it from a plain payment by its transaction's mint. Top-ups need no money, so they pass other orders, and a payment among them cuts no transaction short.
 A mint now waits for those before it only if together they could overflow the supply.
