@@ -10,6 +10,7 @@ mod dates;
 mod devices;
 mod drills;
 mod events;
+mod exports;
 mod fees;
 mod finality;
 mod heirs;
