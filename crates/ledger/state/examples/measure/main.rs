@@ -72,6 +72,9 @@ struct Args {
     /// Ends each series with this many more, and drops the checkpoint from the page cache before each.
     #[arg(long, default_value_t = 0)]
     cold_blocks: usize,
+    /// Judges each timed block in this many equal steps, as its batches would commit. The last is the close.
+    #[arg(long, default_value_t = 1)]
+    steps: usize,
 }
 
 struct Bench {
@@ -185,6 +188,7 @@ impl Bench {
         let (cpu_before, began, mut rate) = (cpu_of("ledger-"), Instant::now(), 0.0);
         let (saving_before, disk_before) = (cpu_of("checkpoint"), disk_bytes());
         let (mut times, mut decodings, mut reads) = (Vec::new(), Vec::new(), Vec::new());
+        let mut closes = Vec::new();
         thread::scope(|scope| {
             let readers: Vec<_> = (0..args.readers).map(|_| scope.spawn(read)).collect();
             let (orders, ordered) = mpsc::sync_channel(0);
@@ -217,13 +221,19 @@ impl Bench {
                 if is_cold {
                     drop_from_cache(&saved).expect(SOUND);
                 }
+                let opened = Instant::now();
+                for step in 1..args.steps {
+                    let committed = &entries[..entries.len() * step / args.steps];
+                    self.ledger.prepare(committed).expect(SOUND);
+                }
                 let started = Instant::now();
                 let applied = self.ledger.apply(&entries, &CLOSE).expect(SOUND);
                 for checkpoint in written.try_iter() {
                     self.ledger.adopt(&checkpoint).expect(SOUND);
                 }
                 *published.write().expect("no panic") = self.ledger.view().clone();
-                times.push(started.elapsed());
+                times.push(opened.elapsed());
+                closes.push(started.elapsed());
                 assert_eq!(
                     applied.header.transaction_count as usize,
                     shape.transactions
@@ -256,6 +266,7 @@ impl Bench {
             "  {rate:.0} transactions a second; the slowest 8 in a row: {:.1?}",
             slowest.unwrap_or_default()
         );
+        println!("  from the close: {}", spread(closes));
         let [read, written] = [0, 1].map(|at| (disk_bytes()[at] - disk_before[at]) >> 20);
         println!("  the disk read {read} MB and wrote {written}");
         println!("  decoding one on one thread: {}", spread(decodings));
