@@ -10,7 +10,7 @@ These twelve entries explain the design, in the order in which a payment meets i
 1. [The bytes of version 2](intents.md): why the owner signs an intent, and the prover picks the block.
 2. [Paying once](wallet-payments.md): how a payment commits at most once, across crashes and devices.
 3. [A payment in a cold phone's first packets](first-packets.md): from five round trips to one.
-4. [A second gateway for accepted jobs](standby.md): why a phone can go offline once it hears "accepted".
+4. [Reservations](reservations-in-the-ledger.md): why a phone can go offline once it hears "accepted".
 5. [A queue of witnesses, with checks and shares](pool-queue.md): how a surge waits for the provers.
 6. [Bodies through the leader, or straight to each replica](direct-bodies.md): why one log need not mean one link.
 7. [Sealing blocks and attesting them](sealing-and-attesting.md): how an ordered batch becomes a receipt.
@@ -81,6 +81,11 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [What a wallet remembers of its account's keys](succession.md)
 - [Merging a pair's requests](shop-merging.md)
 - [Where a period ends](shop-period-ends.md)
+- [One wallet for browsers and Node](browser-wallet.md)
+- [One stream of events](events.md)
+- [One account at 20,000 sales a second](one-busy-account.md)
+- [Top-ups](top-ups.md)
+- [Notices for ten million addresses](notices-at-scale.md)
 
 ## Links
 
@@ -104,6 +109,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [One datagram key for the gateways behind a balancer](zone-keys.md)
 - [The client as a state machine](client-machine.md)
 - [A cold payment in three datagrams](frugal-phones.md)
+- [Pings that find nothing grow rare](rare-pings.md)
+- [A phone takes silence for overload](silence-as-overload.md)
+- [How a browser reaches a gateway](web-port.md)
 
 ## The gateway
 
@@ -141,6 +149,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The lines share the pool](lines-share-the-pool.md)
 - [Watches, at the gateway](watches.md)
 - [Fewer batches in a large fleet](batches-in-a-fleet.md)
+- [One gate at the door](gate.md)
+- [Keepers: the gateway's half of reservations](keepers.md)
+- [The table of overload, and its two riddles](overload-scenes.md)
 
 ## The pool
 
@@ -193,6 +204,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A notary that is founded once, and compared for good](founded-notary.md)
 - [Cutting blocks for watches](replica-watches.md)
 - [A replica decides what it sends](replica-paces.md)
+- [Reservations: the ledger's half](reservations-in-the-ledger.md)
+- [Who measures an outage](vouching.md)
+- [Judging a block while it is open](open-blocks.md)
 
 ## State and storage
 
@@ -212,6 +226,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Mirrors](mirrors.md)
 - [History in object storage](object-store.md)
 - [Backups that restore the real chain](true-backups.md)
+- [What binds `bench-ledger`, again](ledger-limit-again.md)
 
 ## Operating, measuring and testing
 
@@ -259,6 +274,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Testing watches, the pacer and the upgrade from 0.6.0](testing-watches.md)
 - [Testing payments above the caps, voids that wait, and the two fixes for lost blocks and moved stores](testing-caps-and-voids.md)
 - [The tests that changed after 0.6.0: which are looser](changed-tests-0.7.md)
+- [Why the bulk cost three times as much on a fleet](bulk-on-a-fleet.md)
+- [The stairs at full size, with one gate and with reservations](stairs-with-a-gate.md)
+- [The ledger as lines of JSON](export.md)
 
 ## Bugs
 

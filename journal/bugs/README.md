@@ -270,7 +270,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - finale-1: [Naming most replicas splits the chain if they have gone back to 447d41e](finale-1-named-replicas-that-went-back.md)
 - finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](finale-2-removing-named-replicas-stops-sound-ones.md)
 - fjord-1: [A standby's hung disk keeps `credential revoke officer-N` and `tier base` waiting without end](fjord-1-standbys-hung-disk-keeps-an-officers-revocation-waiting-for-ever.md)
-- fjord-2: [After every machine restarts, one gateway that stays down delays all receipts by 10 s (open)](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md)
+- fjord-2: [After every machine restarts, one gateway that stays down delays all receipts by 10 s](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md)
 - fjord-3: [A read that takes about 5 s to cross a slow link is refused every time](fjord-3-read-that-takes-5-s-on-a-slow-link-is-always-refused.md)
 - fjord-4: [With no checkpoint yet, a replica's own first amendment counts as the operator's order, and the clock leaps past accepted payments](fjord-4-replicas-own-first-amendment-counts-as-the-operators-order-and-the-clock-leaps.md)
 - flow-1: [A payment was accepted while a sent ancestor had a rival](flow-1-sent-child-forgets-its-parents-rival.md)
@@ -351,7 +351,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - larch-1: [One replica's wrong date ended every accepted payment when the replicas' machines restarted](larch-1-one-wrong-date-ends-accepted-payments-at-a-restart.md)
 - larch-2: [After a take-over, an accepted payment expired behind a parent with a later deadline](larch-2-accepted-payment-expires-behind-a-parent-with-a-later-deadline.md)
 - larch-3: [A block from before an outage reset a gateway's count, so the clock leapt past accepted payments](larch-3-late-block-resets-a-gateways-count.md)
-- larch-4: [Payments that queued for the log heard `accepted`, and expired (open)](larch-4-accepted-ignores-the-queue-for-the-log.md)
+- larch-4: [Payments that queued for the log heard `accepted`, and expired](larch-4-accepted-ignores-the-queue-for-the-log.md)
 - last-1: [A control from a second folder makes the resume drop a freeze](last-1-second-folder-makes-a-resume-drop-a-freeze.md)
 - last-2: [A resume lifts a freeze that another folder ordered later](last-2-resume-lifts-a-later-freeze.md)
 - last-3: [A killed replica's backup is pruned or passed over for one that holds less](last-3-killed-replicas-backup-is-passed-over.md)
@@ -610,6 +610,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - rowan-1: [A wallet removed a key that had been let in again, with no loss of blocks](rowan-1-key-that-was-let-in-again-is-removed.md)
 - rowan-2: [An empty store kept a replaced disk out, and one more restart stopped payments](rowan-2-empty-store-keeps-a-replaced-disk-out.md)
 - rowan-3: [0.6.0 went on with a removal that was being made again, and gave a removed key its power back](rowan-3-redone-removal-is-resumed-by-0.6.0.md)
+- saved: [Saved backups held the sealed jobs of accepted payments](saved-backups-held-sealed-jobs.md)
 - seal-1: [A copy of the operator's folder that missed a change of keys](seal-1-a-copy-that-missed-a-change.md)
 - seal-4: [`--never-ran` on a running network leaves a leave to begin it](seal-4-never-ran-leaves-a-leave.md)
 - seal-6: [The operator's wrong date locks wallets out, or expires certificates](seal-6-operators-wrong-date.md)
@@ -642,7 +643,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - shop-10: [Another account's cursor is accepted](shop-10-another-accounts-cursor.md)
 - shop-11: [`receipt` printed a lost payment's receipt](shop-11-receipt-of-a-lost-payment.md)
 - sorrel-1: [A payment was refused as `declined` though its signer was never asked](sorrel-1-earlier-decline-refuses-a-later-payment.md)
-- sorrel-2: [Accepted payments expire if most replicas restart with wrong dates (open)](sorrel-2-wrong-dates-after-a-restart-end-accepted-payments.md)
+- sorrel-2: [Accepted payments expire if most replicas restart with wrong dates](sorrel-2-wrong-dates-after-a-restart-end-accepted-payments.md)
 - stamp-1: [A lost thaw outranked a freeze that was ordered before the first new block](stamp-1-lost-thaw-outranks-a-freeze-that-is-ordered-before-the-first-new-block.md)
 - starved-1: [On a busy machine, a gateway did not serve for 6.9 s](starved-1-gateway-did-not-serve-for-7-s.md)
 - steward-1: [A prover whose new key is revoked keeps taking jobs](steward-1-revoked-prover-keeps-taking-jobs.md)
@@ -776,5 +777,6 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - watch-1: [A watcher passed over a note that came before its rotation](watch-1-note-before-its-rotation.md)
 - withdraw-1: [A new account whose only note is over its cap cannot withdraw a request](withdraw-1-new-account-over-its-cap-cannot-withdraw.md)
 - yarrow-1: [`tally up` exited once a node had been issued for another host](yarrow-1-up-exits-after-a-node-is-issued-for-another-host.md)
+- yarrow-2: [After a slow prover is mended, an idle network says for minutes that payments wait 7 s](yarrow-2-idle-pool-quotes-a-long-wait.md)
 - yarrow-3: [A payment above its payee's caps was stranded](yarrow-3-payment-above-the-caps-is-stranded.md)
 - yarrow-5: [A scaler could not be retired](yarrow-5-scaler-cannot-be-retired.md)
