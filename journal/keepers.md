@@ -39,13 +39,16 @@ The generator was late in every run, so the counts are sound and the times are n
 | In turn, 13 s apart | 2,482 | 0 | 10,673 | 0 |
 | In pairs, so that both are down for 1 s | 2,477 | 734 | 12,232 | 0 |
 
-The audits were clean, except in the last run, which shared its cores with other tests: there 31 payers learnt their outcomes late. In turn, 0.09% of taps went unpaid, against 0.03%, and 1.2% of proofs were wasted, against 0.4%. Neither is traced.
+The audits were clean, except in the last run, which shared its cores with other tests: there 31 payers learnt their outcomes late. In turn, 0.09% of taps went unpaid, against 0.03%, and 1.2% of proofs were wasted, against 0.4%. The waste is not traced.
+
+The pairs were played again with the gate and the last mend below, and no other test on those cores: 10,595 heard `accepted`, none was lost, and the audit was clean. Its 24 unpaid taps were all made while their phones were offline,
+which the generator has them be after an earlier `accepted`. More promises therefore mean more of those.
 
 A network of 0.6.0 was also upgraded one node at a time, by the manual, with 70 taps a second on a pool that proves 40. Each gateway's journal had 640 segments when its turn came. The first was stopped, which took the old program about 20 s, and the second was killed.
 Of 3,717 payments that heard `accepted` before and after the upgrade, none was lost. The run was valid, its audit was clean, and both journals ended empty.
 
 larch-4's script gave each gateway 1 Mbit/s to the replicas, and needed 60 large payments to be accepted before that showed. Now their jobs must first cross that link, and all 240 senders heard that they must stay. So the script can judge nothing, and
-`an_accepted_payment_passes_a_queue_for_the_log_that_forms_afterwards` replaces it.
+`an_accepted_payment_passes_a_queue_for_the_log_that_forms_afterwards` replaces it. **larch-4 is narrowed, and not ended:** links that narrow later, below what the accepted payments alone need, still lose them.
 
 ## What it costs
 
@@ -93,4 +96,20 @@ The simulation's backlog had two chains of 180, and has the same 360 jobs in fou
 
 The simulation's oracle excused any rival that was sent after the payment. It now excuses only a cancel or veto that was sent after the grant. It also demands that `accepted` is said under a block that holds the reservation,
 that no block ends that reservation without one of the stated reasons, and that some gateway runs each job 5 s after a gateway's loss and 15 s after a storm. The storm also kills every gateway at once.
-It has one new excuse: most replicas have lost their disks since the job came, which only the simulation's abstract log outlives.
+It has one new excuse: most replicas have been without their disks at once, which only the simulation's abstract log outlives. At first any two losses counted, however far apart, so a broken refill would have passed every storm.
+A loss now stops counting once its replica has been level and in reach of its peers for 4 s. Waiting until it lacked no job would have excused a broken refill for ever.
+
+## A gateway that sent its callers away at full size
+
+In the stairs with reservations, one of 54 gateways called itself slow for most of 100 s, and refused up to 7,000 calls a second. This is from its samples and its log, and nothing was changed for it.
+
+| Seconds | Its own delay, ms | The median gateway's | Its mean time to a receipt, ms | The median gateway's |
+|---|---|---|---|---|
+| 20 to 60 | 21 | 10 | 359 | 367 |
+| 68 to 78 | 49 | 10 | 442 | 386 |
+| 96 to 104 | 54 | 11 | 420 | 382 |
+| 120 to 180 | 55 | 13 | 496 | 435 |
+
+It kept the rule, which is twice the others' delay and 50 ms: its samples reached 90 to 120 ms, and each relapse doubled its rest. But when it did serve, a receipt took only 40 to 60 ms longer there, and a refusal costs a cold phone
+a round trip of 50 to 200. **So it was probably wrong to leave.** Its listeners and sessions did move away. About seven tenths of a gateway's usual calls kept coming, which we take to be cold phones: each draws a gateway afresh.
+The margin should be at least a phone's round trip, or datagrams should be served while only sessions are sent away. Neither was tried.

@@ -4,18 +4,25 @@
 //! is reserved when a phone hears of it, every block keeps that reservation, and in the end it has committed.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Result, bail, ensure};
 use tally_api::MAX_WAIT_MS;
 use tally_protocol::{AccountId, AccountReservations, Hash, Intent, IntentId};
 
-use crate::{network::Node, world::World};
+use crate::{
+    network::Node,
+    world::{TICK, World},
+};
 
 /// A gateway reckons a patience from its own tip, which may be this old.
 const PATIENCE_SLACK_MS: u64 = 3000;
+
+/// A replica that has caught up asks one peer for the jobs that it lacks every half second.
+const REFILLED_WITHIN: Duration = Duration::from_secs(4);
 
 struct Built {
     intent: Intent,
@@ -31,8 +38,8 @@ struct Built {
 #[derive(Clone, Copy)]
 struct FirstCall {
     patience_ends_ms: u64,
-    /// How many disks had been lost by then.
-    losses: usize,
+    /// How often most disks had been lost at once by then.
+    disasters: usize,
 }
 
 #[derive(Default)]
@@ -46,8 +53,9 @@ pub struct Promised {
     accepted: BTreeSet<usize>,
     reserved: HashMap<AccountId, Vec<usize>>,
     replicas: usize,
-    /// The replicas that were wiped or rolled back, in order.
-    lost_disks: Vec<usize>,
+    /// The replicas that were wiped or rolled back, with the time that each has had to fetch its jobs again.
+    lost_disks: BTreeMap<usize, Duration>,
+    disasters: usize,
     pub height: u64,
     pub clock_ms: u64,
     /// How many have committed after they were accepted.
@@ -83,13 +91,14 @@ impl Promised {
             self.built[place].last_height = Some(self.height);
             self.built[place].first_call.get_or_insert(FirstCall {
                 patience_ends_ms: self.clock_ms + u64::from(patience_ms),
-                losses: self.lost_disks.len(),
+                disasters: self.disasters,
             });
         }
     }
 
     pub fn disk_was_lost(&mut self, replica: usize) {
-        self.lost_disks.push(replica);
+        self.lost_disks.insert(replica, Duration::ZERO);
+        self.disasters += usize::from(2 * self.lost_disks.len() > self.replicas);
     }
 
     /// A gateway has said so under the block at `height`.
@@ -177,7 +186,7 @@ impl Promised {
     }
 
     /// Its deadline came first, or a cancel that was sent after the grant, or the ledger barred it. Or most
-    /// replicas have lost their disks since it came, which only the simulation's own log outlives.
+    /// replicas have been without their disks at once since it came, which only the simulation's own log outlives.
     fn is_excused(&self, place: usize) -> bool {
         let (own, winner) = (&self.built[place], self.winner(place));
         let is_cancel = |(rival, _): (usize, u64)| {
@@ -188,10 +197,7 @@ impl Promised {
         let decided = (self.committed).get(&(own.intent.account(), own.intent.nonce()));
         let is_late = own.intent.deadline() <= decided.map_or(self.clock_ms, |(_, at)| *at);
         let has_committed = decided.is_some() && winner.is_none();
-        let losses = own
-            .first_call
-            .map_or(&[][..], |it| &self.lost_disks[it.losses..]);
-        let is_lost = 2 * BTreeSet::from_iter(losses).len() > self.replicas;
+        let is_lost = (own.first_call).is_some_and(|it| it.disasters < self.disasters);
         !has_committed && (is_late || own.was_barred || is_lost || winner.is_some_and(is_cancel))
     }
 
@@ -228,6 +234,19 @@ impl Promised {
 }
 
 impl World {
+    /// Once in each tick. A lost disk stops counting once its replica could have refilled it, whether or not it has.
+    pub fn forget_lost_disks(&mut self) {
+        let (promised, nodes) = (&mut self.oracle.promised, 0..self.replicas.len());
+        let height = promised.height;
+        promised.lost_disks.retain(|&index, time| {
+            let reaches = |it| self.net.connects(Node::Replica(index), Node::Replica(it));
+            let can_refill =
+                self.replicas[index].height() + 2 >= height && nodes.clone().all(reaches);
+            *time += TICK * u32::from(can_refill);
+            *time < REFILLED_WITHIN
+        });
+    }
+
     /// Call it when gateways have had time to adopt. One whose deadline is near may have been dropped.
     pub fn check_promises_are_run(&self) -> Result<()> {
         let up = (0..self.gateways.len()).filter(|it| {

@@ -394,6 +394,7 @@ impl World {
         due.into_iter().try_for_each(|(_, repair)| repair(self))?;
         self.net.tick();
         self.hold_elections();
+        self.forget_lost_disks();
         Ok(())
     }
 
