@@ -270,7 +270,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - finale-1: [Naming most replicas splits the chain if they have gone back to 447d41e](finale-1-named-replicas-that-went-back.md)
 - finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](finale-2-removing-named-replicas-stops-sound-ones.md)
 - fjord-1: [A standby's hung disk keeps `credential revoke officer-N` and `tier base` waiting without end](fjord-1-standbys-hung-disk-keeps-an-officers-revocation-waiting-for-ever.md)
-- fjord-2: [After every machine restarts, one gateway that stays down delays all receipts by 10 s](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md)
+- fjord-2: [After every machine restarts, one gateway that stays down delays all receipts by 10 s (in part)](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md)
 - fjord-3: [A read that takes about 5 s to cross a slow link is refused every time](fjord-3-read-that-takes-5-s-on-a-slow-link-is-always-refused.md)
 - fjord-4: [With no checkpoint yet, a replica's own first amendment counts as the operator's order, and the clock leaps past accepted payments](fjord-4-replicas-own-first-amendment-counts-as-the-operators-order-and-the-clock-leaps.md)
 - flow-1: [A payment was accepted while a sent ancestor had a rival](flow-1-sent-child-forgets-its-parents-rival.md)
@@ -351,7 +351,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - larch-1: [One replica's wrong date ended every accepted payment when the replicas' machines restarted](larch-1-one-wrong-date-ends-accepted-payments-at-a-restart.md)
 - larch-2: [After a take-over, an accepted payment expired behind a parent with a later deadline](larch-2-accepted-payment-expires-behind-a-parent-with-a-later-deadline.md)
 - larch-3: [A block from before an outage reset a gateway's count, so the clock leapt past accepted payments](larch-3-late-block-resets-a-gateways-count.md)
-- larch-4: [Payments that queued for the log heard `accepted`, and expired](larch-4-accepted-ignores-the-queue-for-the-log.md)
+- larch-4: [Payments that queued for the log heard `accepted`, and expired (in part)](larch-4-accepted-ignores-the-queue-for-the-log.md)
 - last-1: [A control from a second folder makes the resume drop a freeze](last-1-second-folder-makes-a-resume-drop-a-freeze.md)
 - last-2: [A resume lifts a freeze that another folder ordered later](last-2-resume-lifts-a-later-freeze.md)
 - last-3: [A killed replica's backup is pruned or passed over for one that holds less](last-3-killed-replicas-backup-is-passed-over.md)

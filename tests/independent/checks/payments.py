@@ -43,9 +43,12 @@ def check_overtakers(
     for each in exchanges if overtakers else []:
         has_waited = each.reply.outcome.HasField("accepted") or each.reply.refusal.is_queued
         if each.asked == "prove" and (has_waited or each.answered is None):
-            overtakers.discard(intent_id(genesis.network, each.intent))
+            name = intent_id(genesis.network, each.intent)
+            # A call that had seen the rejection came too late to have caused it.
+            if name in overtakers and each.call.prove.min_height < chain.overtakers[name][0]:
+                overtakers.discard(name)
     for name in overtakers:
-        findings.add(Check.FIRST_WINS, chain.overtakers[name])
+        findings.add(Check.FIRST_WINS, chain.overtakers[name][1])
 
 
 def check_passes(exchanges: list[Decoded], findings: Findings) -> None:

@@ -65,8 +65,8 @@ class Chain:
     spent: dict[bytes, int] = field(default_factory=dict)
     committed: dict[bytes, Committed] = field(default_factory=dict)
     rejected: set[bytes] = field(default_factory=set)
-    overtakers: dict[bytes, str] = field(default_factory=dict)
-    """Each intent that took its nonce after a sound rival was rejected, and that rejection."""
+    overtakers: dict[bytes, tuple[int, str]] = field(default_factory=dict)
+    """Each intent that took its nonce after a sound rival was rejected, with that rejection."""
     accounts: defaultdict[bytes, list[Committed]] = field(default_factory=lambda: defaultdict(list))
     mailboxes: defaultdict[bytes, dict[int, Output]] = field(
         default_factory=lambda: defaultdict(dict)
@@ -102,7 +102,7 @@ class Replay:
         self.register = Register()
         self.rejected: Counter[str] = Counter()
         self.in_last_block = 0
-        self.held_back: dict[tuple[bytes, int], dict[bytes, str]] = {}
+        self.held_back: dict[tuple[bytes, int], dict[bytes, tuple[int, str]]] = {}
         self.upgrades = [(self.genesis.header.version, 0)]
         self.restored_ms = 0
         self.accounts = {
@@ -193,7 +193,8 @@ class Replay:
                 self.rejected[broken[0].name] += 1
             else:
                 rivals = self.held_back.setdefault((intent.account, intent.nonce), {})
-                rivals[transaction] = f"{transaction.hex()} in block {block.height}"
+                where = f"{transaction.hex()} in block {block.height}"
+                rivals.setdefault(transaction, (block.height, where))
 
     def obey(self, block: OpenBlock, directive: Directive) -> None:
         if directive.kind == REVOKE:
@@ -274,11 +275,11 @@ class Replay:
 
     def accept(self, block: OpenBlock, transaction: bytes, intent: Intent) -> None:
         chain, height = self.chain, block.height
-        for rejected, where in self.held_back.pop((intent.account, intent.nonce), {}).items():
+        for rejected, rejection in self.held_back.pop((intent.account, intent.nonce), {}).items():
             if rejected == transaction:
-                self.findings.add(Check.FIRST_WINS, where)
+                self.findings.add(Check.FIRST_WINS, rejection[1])
             else:
-                chain.overtakers[transaction] = where
+                chain.overtakers.setdefault(transaction, rejection)
         if intent.account in self.setting.accounts:
             if transaction in chain.committed:
                 self.findings.add(Check.TRANSACTION_ONCE, f"{transaction.hex()} in block {height}")
@@ -319,7 +320,7 @@ def replay(
         roots.add_block(*replayed.add_block(block))
     roots.finish()
     for rivals in replayed.held_back.values():
-        for where in rivals.values():
+        for _, where in rivals.values():
             findings.add(Check.FIRST_WINS, where)
     chain = replayed.chain
     findings.figures["chain"] = {

@@ -39,6 +39,15 @@ def a_sound_transaction_is_rejected(run: Run) -> None:
     run.blocks[-1].entries[-1].accepted = b"\0"
 
 
+@flagged_as(Check.FIRST_WINS)
+def a_payment_that_never_waited_overtakes_a_sound_rival(run: Run) -> None:
+    run.commit(run.next_intent())
+    run.blocks[-1].entries[-1].accepted = b"\0"
+    winner = run.next_intent()._replace(new_commitment=os.urandom(32))
+    run.commit(winner)
+    run.record.attempts.append(replace(run.committed_attempts()[-1], intent=winner.encode()))
+
+
 @flagged_as(Check.STATE_ROOTS)
 def the_account_root_is_false(run: Run) -> None:
     run.change_header(account_root=run.chain.headers[0].account_root)
