@@ -95,6 +95,7 @@ impl World {
         self.run_until(self.net.now + TAPPING)?;
         for index in phones.rev().take(CANCELS) {
             let device = &mut self.devices[index];
+            self.oracle.promised.cancellers.insert(index);
             (device.open.iter()).for_each(|it| _ = device.wallet.cancel(&it.key));
             self.poll(Node::Device(index))?;
         }

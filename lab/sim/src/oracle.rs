@@ -16,7 +16,7 @@ use tally_wallet_machine::{Failure, Key, Limit, OpenOrder};
 use crate::clock::TrueClock;
 use crate::device::Question;
 use crate::network::{LinkId, Network, Node};
-use crate::promised::Promised;
+use crate::promised::{Promised, VOID_MS};
 use crate::setting::{Setting, Time};
 
 /// Not the product's constant, so that a change to that is noticed.
@@ -168,7 +168,11 @@ impl Oracle {
                 "P5: order {key} could commit after its give-up time"
             );
         }
-        self.promised.built(intent);
+        let is_asked_for = match by {
+            (usize::MAX, _) => intent.deadline() < self.promised.clock_ms + VOID_MS / 2,
+            (device, _) => !keys.is_empty() || self.promised.cancellers.contains(&device),
+        };
+        self.promised.built(intent, is_asked_for);
         self.attempts.insert(intent.id(), (by, keys));
         Ok(())
     }

@@ -24,8 +24,13 @@ const PATIENCE_SLACK_MS: u64 = 3000;
 /// A replica that has caught up asks one peer for the jobs that it lacks every half second.
 const REFILLED_WITHIN: Duration = Duration::from_secs(4);
 
+/// How long a void has to live. Where no wallet speaks for it, only that tells it from a change of keys.
+pub const VOID_MS: u64 = 3_600_000;
+
 struct Built {
     intent: Intent,
+    /// It is no void that a wallet has made by itself.
+    is_asked_for: bool,
     first_call: Option<FirstCall>,
     /// The chain's when a gateway was last sent it.
     last_height: Option<u64>,
@@ -56,6 +61,8 @@ pub struct Promised {
     /// The replicas that were wiped or rolled back, with the time that each has had to fetch its jobs again.
     lost_disks: BTreeMap<usize, Duration>,
     disasters: usize,
+    /// The devices whose users have cancelled an order.
+    pub cancellers: BTreeSet<usize>,
     pub height: u64,
     pub clock_ms: u64,
     /// How many have committed after they were accepted.
@@ -70,11 +77,12 @@ impl Promised {
         }
     }
 
-    pub fn built(&mut self, intent: &Intent) {
+    pub fn built(&mut self, intent: &Intent, is_asked_for: bool) {
         self.by_id.insert(intent.id(), self.built.len());
         (self.by_new_state).insert(intent.new_commitment(), self.built.len());
         self.built.push(Built {
             intent: intent.clone(),
+            is_asked_for,
             first_call: None,
             last_height: None,
             grants: Vec::new(),
@@ -192,7 +200,9 @@ impl Promised {
         let is_cancel = |(rival, _): (usize, u64)| {
             let rival = &self.built[rival];
             let is_later = |(granted_at, _): &(u64, _)| rival.last_height >= Some(*granted_at);
-            rival.intent.may_pass_reservation() && own.grants.first().is_some_and(is_later)
+            rival.is_asked_for
+                && rival.intent.may_pass_reservation()
+                && own.grants.first().is_some_and(is_later)
         };
         let decided = (self.committed).get(&(own.intent.account(), own.intent.nonce()));
         let is_late = own.intent.deadline() <= decided.map_or(self.clock_ms, |(_, at)| *at);

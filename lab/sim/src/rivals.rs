@@ -8,10 +8,13 @@ use rand::prelude::*;
 use tally_api::Call;
 use tally_kernel::SignedIntent;
 use tally_proof::Effort;
-use tally_protocol::{Grant, Hash, Nullifier, Reference, SigningKey, Transaction, testing::key};
+use tally_protocol::{
+    Grant, Hash, IntentFields, Nullifier, Reference, SigningKey, Transaction, testing::key,
+};
 
 use crate::device::Question;
 use crate::network::{Network, Node};
+use crate::promised::VOID_MS;
 use crate::setting::{Setting, millis, pick};
 use crate::world::{ADOPTED_AFTER_A_STORM, PROMISING, STORM, Summary, TICK, World};
 
@@ -46,7 +49,12 @@ impl World {
         let first = self.sign_chain(owner, 1)?.remove(0);
         let call = match self.net.rng.random_range(0..4) {
             0 => Some(self.prove_call(&first)?),
-            1 => self.proved_claim(&first)?,
+            1 => self.proved_rival(&first, |it| {
+                it.nullifiers = vec![Nullifier {
+                    era: 0,
+                    digest: it.new_commitment,
+                }]
+            })?,
             _ => None,
         };
         call.into_iter()
@@ -62,16 +70,33 @@ impl World {
             .collect::<Result<_>>()?;
         let delay = millis(&mut self.net.rng, 0..longest_ms);
         self.send_later(delay, calls);
+        if self.net.chance(0.25) {
+            let at = self.net.now + delay + millis(&mut self.net.rng, 0..3000);
+            (self.repairs).push((at, Box::new(move |world| world.send_void(&first))));
+        }
         Ok(())
     }
 
-    /// A claim for the same nonce, which waits for no prover.
-    fn proved_claim(&mut self, rival: &SignedIntent) -> Result<Option<Call>> {
+    /// An order has failed on another device, which proves its own void.
+    fn send_void(&mut self, rival: &SignedIntent) -> Result<()> {
+        let deadline = self.oracle.promised.clock_ms + VOID_MS;
+        let call = self.proved_rival(rival, |it| it.deadline = deadline)?;
+        self.send_later(Duration::ZERO, Vec::from_iter(call));
+        Ok(())
+    }
+
+    /// Another transaction for the same nonce, which waits for no prover.
+    fn proved_rival(
+        &mut self,
+        rival: &SignedIntent,
+        change: impl FnOnce(&mut IntentFields),
+    ) -> Result<Option<Call>> {
         let Some(reference) = self.oracle.newest_header().map(Reference::of) else {
             return Ok(None);
         };
-        let (mut fields, digest) = (rival.intent.to_fields(), Hash(self.net.rng.random()));
-        (fields.nullifiers, fields.new_commitment) = (vec![Nullifier { era: 0, digest }], digest);
+        let mut fields = rival.intent.to_fields();
+        fields.new_commitment = Hash(self.net.rng.random());
+        change(&mut fields);
         let intent = fields.encode(&self.setting.genesis().network())?;
         (self.oracle).built((usize::MAX, 0), &intent, Vec::new(), false)?;
         let (bytes, id) = (

@@ -57,6 +57,7 @@ impl World {
                 if let Some(Order { key, .. }) = device.open.choose(&mut self.net.rng) {
                     self.net.note(node, "cancels");
                     self.oracle.excuse(key);
+                    self.oracle.promised.cancellers.insert(index);
                     device.wallet.cancel(key);
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 
+use tally_api::Request;
 use tally_protocol::{Hash, Intent, Supply};
 
 use crate::accounts::{AccountKey, key_of};
@@ -21,8 +22,9 @@ pub(crate) struct Placed {
     /// Of the notes that it consumes, if there are any.
     pub newest_era: Option<u32>,
     pub is_claim: bool,
-    /// Its sender's word, if it gave one.
+    /// Its sender's words, if it gave any.
     pub is_void: Option<bool>,
+    pub is_cancel: Option<bool>,
     intent: Intent,
 }
 
@@ -37,15 +39,17 @@ impl From<Intent> for Placed {
             newest_era: intent.nullifiers().map(|it| it.era).max(),
             is_claim: intent.is_claim(),
             is_void: None,
+            is_cancel: None,
             intent,
         }
     }
 }
 
 impl Placed {
-    pub fn new(intent: Intent, is_void: Option<bool>) -> Self {
+    pub fn new(intent: Intent, request: &Request) -> Self {
         Self {
-            is_void,
+            is_void: request.is_void,
+            is_cancel: request.is_cancel,
             ..intent.into()
         }
     }

@@ -99,7 +99,7 @@ impl Decoded {
             _ => None,
         };
         Ok(Self {
-            intent: intent.map(|it| Placed::new(it, request.is_void)),
+            intent: intent.map(|it| Placed::new(it, &request)),
             request,
             unverified,
         })

@@ -19,6 +19,8 @@ pub struct Request {
     pub pass: Option<Box<Pass>>,
     /// Only with a `Prove`: whether it does no more than make a failure final, if its wallet says.
     pub is_void: Option<bool>,
+    /// Only with a `Prove` or a `Submit` that moves nothing: whether its owner asked for it, if its wallet says.
+    pub is_cancel: Option<bool>,
     /// Only with `Notes`: that field of the newest header that the client has seen.
     pub restored_ms: Option<u64>,
     /// A replica is to refuse it rather than wait for its object store. Only with reads of old blocks.
@@ -87,6 +89,7 @@ impl Call {
             call: self,
             pass: None,
             is_void: None,
+            is_cancel: None,
             restored_ms: None,
             skips_store: false,
         }
@@ -99,7 +102,7 @@ macro_rules! calls {
     ($(
         $body:ident($message:ident) =
         $call:ident $(($only:ident))? $({ $($field:ident),* })? $(and $pass:ident)?
-        $(with $extra:ident)? $(or $skips:ident)?;
+        $(with $extra:ident)* $(or $skips:ident)?;
     )*) => {
         impl From<Request> for CallBody {
             fn from(request: Request) -> Self {
@@ -110,7 +113,7 @@ macro_rules! calls {
                         $($only: $only.to_wire(),)?
                         $($($field: $field.to_wire(),)*)?
                         $($pass: pass.map_or_else(Bytes::new, |it| to_bytes(&it)),)?
-                        $($extra: request.$extra,)?
+                        $($extra: request.$extra,)*
                         $($skips: skips_store,)?
                     }),
                 )*}
@@ -121,7 +124,7 @@ macro_rules! calls {
             Ok(match body {$(
                 CallBody::$body(message) => Request {
                     $($pass: decode_pass(&message.$pass)?,)?
-                    $($extra: message.$extra,)?
+                    $($extra: message.$extra,)*
                     $($skips: message.$skips,)?
                     ..Call::$call
                         $((Field::from_wire(message.$only)?))?
@@ -147,10 +150,10 @@ calls! {
     GetTransactions(GetTransactionsRequest) = Transactions { account, block, from_nonce }
         or skips_store;
     GetOutcome(GetOutcomeRequest) = Outcome { intent, wait_ms } or skips_store;
-    Submit(SubmitRequest) = Submit { intent, reference, proof } and pass;
+    Submit(SubmitRequest) = Submit { intent, reference, proof } and pass with is_cancel;
     Prove(ProveRequest) = Prove {
         intent, sealed_witness, ticket, own_proof_ms, anchor_height, patience_ms
-    } and pass with is_void;
+    } and pass with is_void with is_cancel;
 }
 
 impl TryFrom<CallBody> for Request {

@@ -12,6 +12,7 @@ use super::{
     Ending, JobId, Jobs, Unverified,
     job::{Job, Order, Source, Stage, Waiter, Witness},
     look_up, no_pool, refuse,
+    rivals::guess_if_asked_for,
 };
 use crate::{
     Caller,
@@ -31,7 +32,7 @@ impl<C: Caller> Jobs<C> {
         chain: &Chain,
         out: &mut Outbox<C>,
         asker: Asker<C>,
-        intent: Placed,
+        mut intent: Placed,
         unverified: Option<Box<Unverified>>,
         (call, pass): (Call, Option<Box<Pass>>),
     ) {
@@ -62,6 +63,7 @@ impl<C: Caller> Jobs<C> {
             0 => LONGEST_JOB,
             ms => LONGEST_JOB.min(Duration::from_millis(ms.into())),
         };
+        guess_if_asked_for(chain, &mut intent);
         let came_at = chain.height().max(asker.min_height);
         let mut job = Job::new(intent, source, client, [now, now + patience], came_at);
         let waiter = Waiter {

@@ -2,7 +2,7 @@
 //!
 //! Its rivals leave the pool and wait, in case it ends. The one exception is a cancel, a change of keys or
 //! a veto that came after the grant. The ledger tells "after" by the proof's reference, so no earlier one
-//! may reach the log with a later proof.
+//! may reach the log with a later proof. Nor can it tell a cancel from a wallet's own void, which must wait.
 
 use std::time::Instant;
 
@@ -13,7 +13,10 @@ use super::{
     Ending, JobId, Jobs,
     job::{Footing, Job, Lineage, Order, Stage, lasts_until},
 };
-use crate::{Caller, chain::Chain, outbox::Outbox};
+use crate::{Caller, chain::Chain, outbox::Outbox, placed::Placed};
+
+/// Wallets up to 0.6.0 give a change of keys minutes, and give a void and a cancel alike an hour.
+const LONGEST_CHANGE_OF_KEYS_MS: u64 = 30 * 60 * 1000;
 
 impl<C: Caller> Jobs<C> {
     pub(super) fn has_reserved_rival(&self, chain: &Chain, job: &Job<C>) -> bool {
@@ -70,6 +73,12 @@ impl<C: Caller> Jobs<C> {
     }
 }
 
+/// Only on arrival, so that waiting does not turn a void into a change of keys.
+pub(super) fn guess_if_asked_for(chain: &Chain, intent: &mut Placed) {
+    let time_left_ms = intent.deadline.saturating_sub(chain.tip().clock_ms);
+    (intent.is_cancel).get_or_insert(time_left_ms <= LONGEST_CHANGE_OF_KEYS_MS);
+}
+
 /// Until then the gateway cannot tell whether its proof would pass a reservation that it came before.
 pub(super) fn has_seen_its_reference<C>(chain: &Chain, job: &Job<C>) -> bool {
     !job.intent.may_pass_reservation()
@@ -84,8 +93,13 @@ fn reserved_rival<'a, C>(chain: &'a Chain, job: &Job<C>) -> Option<&'a Reservati
 }
 
 pub(super) fn is_held_back<C>(chain: &Chain, job: &Job<C>) -> bool {
-    reserved_rival(chain, job)
-        .is_some_and(|it| !(job.came_after(it) && job.intent.may_pass_reservation()))
+    reserved_rival(chain, job).is_some_and(|it| !(job.came_after(it) && is_asked_for(job)))
+}
+
+/// Whether it is a cancel, a change of keys or a veto.
+fn is_asked_for<C>(job: &Job<C>) -> bool {
+    let intent = &job.intent;
+    intent.is_veto() || intent.moves_nothing() && intent.is_cancel == Some(true)
 }
 
 /// Why a job that may pass a reservation needs a newer proof to do so, if it does.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_api::Cause;
+use tally_api::{Cause, Request};
 use tally_protocol::{CONTEST_MS, Intent, Nullifier};
 
 use crate::{
@@ -51,6 +51,42 @@ fn only_a_later_cancel_or_veto_takes_the_nonce_at_any_gateway_however_it_is_prov
                 usize::from(!(wins && is_submitted)),
                 "{case}"
             );
+        }
+    }
+}
+
+#[test]
+fn a_void_that_nobody_asked_for_waits_for_an_accepted_payment() {
+    // What its wallet says, the minutes that it has to live, and whether it wins.
+    let cases = [
+        (Some(true), 60, true),
+        (Some(false), 60, false),
+        (Some(false), 2, false),
+        (None, 60, false),
+        (None, 2, true),
+    ];
+    for (is_cancel, minutes, wins) in cases {
+        for (gateway, is_submitted) in [(0, false), (0, true), (1, false), (1, true)] {
+            let mut network = Network::new(2);
+            let payment = network.payments(1);
+            network.accept(0, &payment);
+            network.run(300);
+            let world = network.at(gateway);
+            let deadline = world.ledger.tip().clock_ms + minutes * 60_000;
+            let void = [world.changed(&rivals(world, &payment[0])[2], |it| it.deadline = deadline)];
+            world.pool.wait = Duration::ZERO;
+            let call = match is_submitted {
+                true => world.submit_call(&void[0], world.ledger.height()),
+                false => World::prove_call(&void[0], GOOD_WITNESS, 0),
+            };
+            world.request(Request {
+                is_cancel,
+                ..call.at_least(0)
+            });
+            network.run(11_000);
+            let commits = [&payment, &void[..]].map(|it| network.committed(it) == 1);
+            let case = format!("{is_cancel:?} {minutes} {gateway} {is_submitted}");
+            assert_eq!(commits, [!wins, wins], "{case}");
         }
     }
 }
@@ -199,7 +235,10 @@ fn a_cancel_at_a_gateway_that_lags_counts_as_later_by_the_height_that_its_caller
         let cancel = [rivals(world, &payment[0])[2].clone()];
         world.pool.wait = Duration::ZERO;
         let seen = world.ledger.height() * u64::from(has_seen_it);
-        world.request(World::prove_call(&cancel[0], GOOD_WITNESS, 0).at_least(seen));
+        world.request(Request {
+            is_cancel: Some(true),
+            ..World::prove_call(&cancel[0], GOOD_WITNESS, 0).at_least(seen)
+        });
         network.run(400);
         network.at(1).feed_is_frozen = false;
         network.run(2000);

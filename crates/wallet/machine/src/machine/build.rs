@@ -329,6 +329,8 @@ impl Step<'_> {
             && !plan.voids.is_empty()
             && !plan.voids.iter().any(|key| self.is_void_awaited(key))
             && self.race_deadline().is_none();
+        let is_cancel = (signed.intent.moves_nothing())
+            .then(|| !keys.is_empty() || self.work.orders.doomed().any(|it| it.is_called_off()));
         self.note_cancels(&signed.intent, &plan.voids);
         for key in &plan.voids {
             self.work
@@ -354,6 +356,7 @@ impl Step<'_> {
             keys,
             voids: plan.voids,
             is_void,
+            is_cancel,
             is_hurried: plan.is_hurried,
             inputs: plan.inputs,
             give_up_at,

@@ -82,6 +82,8 @@ pub(super) struct Attempt {
     pub voids: Vec<Key>,
     /// It does no more than void them, and nobody waits for that.
     pub is_void: bool,
+    /// If it moves nothing: whether the user asked for it. Only then may it beat an accepted payment.
+    pub is_cancel: Option<bool>,
     /// Its deadline is before its orders' own, to keep a reclaim moment near.
     pub is_hurried: bool,
     pub inputs: Option<Inputs>,

@@ -151,6 +151,12 @@ impl Pending {
         self.limit.ends_in_a_void() || self.limit == Limit::Withdrawn
     }
 
+    /// Whether the user has stopped it. A key that failed by itself is voided unasked.
+    pub fn is_called_off(&self) -> bool {
+        matches!(self.limit, Limit::Cancelled | Limit::Withdrawn)
+            || self.stage == Stage::Doomed(Failure::Cancelled)
+    }
+
     fn to_open(&self) -> OpenOrder {
         OpenOrder {
             order: self.order.clone(),

@@ -163,6 +163,11 @@ impl<'a> Step<'a> {
             if let (Lane::Attempt(serial), Call::Prove { .. }) = (question.lane, &question.call) {
                 request.is_void = work.chain.get(serial).map(|it| it.is_void);
             }
+            if let (Lane::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
+                (question.lane, &question.call)
+            {
+                request.is_cancel = work.chain.get(serial).and_then(|it| it.is_cancel);
+            }
             if question.lane == Lane::Subscription {
                 request.restored_ms = Some(core.progress.restored_ms);
             }

@@ -378,8 +378,12 @@ impl World {
         phone
     }
 
+    /// Whatever moves nothing is sent as a cancel.
     pub fn call(&mut self, call: Call) -> Phone {
-        self.request(call.at_least(0))
+        self.request(Request {
+            is_cancel: Some(true),
+            ..call.at_least(0)
+        })
     }
 
     pub fn prove(&mut self, intent: &Intent) -> Phone {
@@ -415,13 +419,17 @@ impl World {
     }
 
     pub fn submit_at(&mut self, intent: &Intent, height: u64) -> Phone {
+        self.call(self.submit_call(intent, height))
+    }
+
+    pub fn submit_call(&self, intent: &Intent, height: u64) -> Call {
         let reference = Reference::of(&self.ledger.signed(height).header);
         let (intent, proof) = (intent.bytes().clone(), self.proof(intent, reference));
-        self.call(Call::Submit {
+        Call::Submit {
             intent,
             reference,
             proof,
-        })
+        }
     }
 
     pub fn await_outcome(&mut self, intent: &Intent, wait_ms: u32) -> Phone {
