@@ -50,7 +50,11 @@ In virtual time, a region that is gone costs what it did (p99 794 ms), and so do
 
 A shed payment asked up to three times whether another copy had committed. That fired only for `OVERLOADED`, and the gate refuses every `Prove` as `POOL_FULL`. An outcome may now wait for the end of a pause. So the doubts are deleted.
 
-One case is left uncovered, as it was for datagrams before: a copy commits at a silent gateway, and the wallet's every return is refused. It then learns at its deadline, or when the overload ends.
+**That left a hole, which we saw and took for rare.** A gateway takes a payment and stalls, the copy at another is refused, and the refusal ended the call. The receipt then found no socket.
+In the next run at full size, 129 payments that had committed sat out a pause, for up to 13.7 s, most likely for this reason.
+So a refusal now ends a payment only once no copy that has gone out is left, or its pause is over. That costs no question, and a dead gateway makes no pause longer.
+
+Still uncovered: the first gateway commits the payment and then dies, or its receipt is lost and the request that is sealed anew is refused. The wallet then learns when a return gets in, or at its deadline.
 
 The deferral stays, since gateways still send `defer_ms` after an outage. It was not raced.
 

@@ -323,6 +323,9 @@ impl World {
         if let Some(it) = reply.as_mut().ok().filter(|_| self.setting.has_old_wallets) {
             it.pool_is_full = false;
         }
+        if let Err(refusal) = &reply {
+            self.crowd_sees_refusal(index, refusal);
+        }
         let clock = self.device_clock(index);
         (self.devices[index].wallet).handle_reply(clock, &self.setting.headers, call, reply);
     }

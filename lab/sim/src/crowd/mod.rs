@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rand::prelude::*;
+use tally_api::{Cause, Refusal};
 use tally_client::Patience;
 use tally_protocol::Hash;
 use tally_timing::PROOF;
@@ -237,6 +238,7 @@ impl World {
             payee,
             paid_at: None,
             told_after: None,
+            was_paused: false,
         });
         let further_reads = crowd.further_reads;
         for earlier in 0..(reads_a_tap + further_reads + rng.random::<f64>()) as usize {
@@ -303,6 +305,19 @@ impl World {
         if (self.crowd.as_ref()).is_some_and(|it| it.unclaimed.contains_key(&note)) {
             self.open_app(payee);
             self.devices[payee].wallet.claim_note(note);
+        }
+    }
+
+    pub fn crowd_sees_refusal(&mut self, index: usize, refusal: &Refusal) {
+        if let Some(crowd) = &mut self.crowd
+            && let Some(place) = index.checked_sub(crowd.phones.start)
+            && let Some(tap) = crowd
+                .taps
+                .get_mut(place)
+                .filter(|it| it.told_after.is_none())
+        {
+            tap.was_paused |= matches!(refusal.cause(), Cause::Overloaded | Cause::PoolFull)
+                && !refusal.is_queued;
         }
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Tap {
     pub paid_at: Option<Time>,
     /// How long after its commit or its deadline its wallet knew.
     pub told_after: Option<Duration>,
+    /// A full gateway gave its wallet a pause before then.
+    pub was_paused: bool,
 }
 
 /// Totals since the run began, but for the listeners and the watches.
@@ -172,7 +174,7 @@ impl Report {
         (from < self.samples.len()).then(|| Duration::from_secs(from.saturating_sub(began) as u64))
     }
 
-    /// By the clock, and with the longest pause excused. Neither runs in an outage.
+    /// By the clock, and with the longest pause excused for those who were given one. Neither runs in an outage.
     fn late_outcomes(&self) -> [usize; 2] {
         let [began, fell, end] = self.turning_points().map(|it| Time::from_secs(it as u64));
         let late_by = |tap: &Tap| {
@@ -183,8 +185,14 @@ impl Report {
             };
             (tap.told_after.unwrap_or(end.saturating_sub(due))).saturating_sub(outage)
         };
-        let count = |limit| self.taps.iter().filter(|it| late_by(it) > limit).count();
-        TOLD_WITHIN.map(|limit| count(limit) * self.scene.scale)
+        [false, true].map(|excuses| {
+            let limit = |tap: &Tap| TOLD_WITHIN[usize::from(excuses && tap.was_paused)];
+            self.taps
+                .iter()
+                .filter(|it| late_by(it) > limit(it))
+                .count()
+                * self.scene.scale
+        })
     }
 
     /// The heads of [`Self::in_a_line`].

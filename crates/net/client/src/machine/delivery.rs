@@ -45,6 +45,8 @@ pub(super) struct Delivery {
     /// Servers that failed this call. That counts against them only if another answers it.
     failed: Vec<usize>,
     refusal: Option<Refusal>,
+    /// A full gateway has refused one copy, and until then the call only waits for its silent ones.
+    paused_until: Option<Duration>,
     next_round: Duration,
     may_move: bool,
 }
@@ -126,6 +128,7 @@ impl Delivery {
             scouts: Vec::new(),
             failed: Vec::new(),
             refusal: None,
+            paused_until: None,
             next_round: servers.now(),
             may_move: true,
         }
@@ -164,7 +167,15 @@ impl Delivery {
         let is_payment = Class::of(&self.body) == Class::Payment;
         match &reply {
             ReplyBody::Refusal(it) if is_turned_away(it) => {
-                (servers.common.hush).handle_full_gateway(now, it.retry_after(), is_payment);
+                // A gateway that has acknowledged the call is still probed for its receipt.
+                let is_taken = |it: &Copy| {
+                    servers
+                        .state(it.server)
+                        .is_some_and(|it| it.liveness.is_greeted)
+                };
+                if !self.copies.iter().any(is_taken) {
+                    (servers.common.hush).handle_full_gateway(now, it.retry_after(), is_payment);
+                }
                 if self.wait == Wait::SmallPayment {
                     servers.ranking.handle_shed_payment(now, server);
                 }
@@ -189,6 +200,14 @@ impl Delivery {
                 self.refusal = Some(refusal);
                 None
             }
+            // A silent gateway may have taken the payment, and its receipt must find the phone listening.
+            ReplyBody::Refusal(refusal)
+                if is_turned_away(&refusal) && is_payment && self.may_be_taken(servers) =>
+            {
+                self.paused_until = Some(now + refusal.retry_after());
+                self.refusal = Some(refusal);
+                None
+            }
             reply => {
                 if let Some(copy) = copy {
                     self.record(servers, &copy, &reply);
@@ -206,6 +225,9 @@ impl Delivery {
         refusal: Refusal,
     ) -> Option<ReplyBody> {
         self.copies.retain(|it| it.server != server);
+        if let Some(until) = self.paused_until {
+            return self.sit_out(servers.now(), until);
+        }
         let is_in_background = self.wait == Wait::Subscription && !servers.expects_money;
         if is_in_background && servers.state(server).is_some_and(|it| it.is_crowded) {
             // A crowd is connecting, and most likely to every gateway.
@@ -223,6 +245,9 @@ impl Delivery {
 
     /// Called at each check for as long as the server is silent.
     pub fn silent_on(&mut self, servers: &mut Servers, server: usize) -> Option<ReplyBody> {
+        if let Some(until) = self.paused_until {
+            return self.sit_out(servers.now(), until);
+        }
         let copy = self.copies.iter_mut().find(|it| it.server == server);
         let fresh = copy.filter(|it| !it.is_silent());
         let is_news = fresh
@@ -245,7 +270,9 @@ impl Delivery {
     /// and a copy that is only there because this one was silent would waste a slow link.
     pub fn heard_from(&mut self, servers: &mut Servers, server: usize) {
         if let Some(copy) = self.copies.iter_mut().find(|it| it.server == server) {
-            copy.was_silent |= copy.silent_since.take().is_some();
+            if copy.silent_since.take().is_some() {
+                (copy.was_silent, self.paused_until) = (true, None);
+            }
             self.withdraw_spares(servers, server);
         }
     }
@@ -284,6 +311,17 @@ impl Delivery {
         let copies = self.copies.iter_mut();
         (copies.filter(|it| it.server == server)).for_each(|it| it.is_overdue = is_handled);
         is_handled
+    }
+
+    fn may_be_taken(&self, servers: &Servers) -> bool {
+        let has_gone_out = |it: &Copy| servers.has_sent(it.server, it.id);
+        servers.common.patience.hushes && self.copies.iter().any(has_gone_out)
+    }
+
+    /// Gives the caller what is left of the pause, once that is over or no copy is.
+    fn sit_out(&mut self, now: Duration, until: Duration) -> Option<ReplyBody> {
+        let refusal = (self.refusal).take_if(|_| now >= until || self.copies.is_empty())?;
+        Some(refusal.with_retry_after(until.saturating_sub(now)).into())
     }
 
     /// What ended one of a listener's connections may have ended the other too.

@@ -10,7 +10,7 @@ use tally_api::{
 };
 use tally_client::{
     Patience,
-    machine::{Heard, Known, Machine, Output, Received},
+    machine::{Heard, Known, Machine, Output, Received, Socket},
 };
 
 use crate::world::{RELEASED, ms};
@@ -28,6 +28,9 @@ struct Scene {
     now: Duration,
     /// What gateways answer to a request.
     pause: Option<Duration>,
+    /// The first gateway that is asked says nothing, and this is its socket and the request's number.
+    stalled: Option<Option<(Socket, u64)>>,
+    is_paid: bool,
     /// How long they take over a handshake or a ping, if they answer.
     session_delay: Option<Duration>,
     inputs: VecDeque<(Duration, Input)>,
@@ -43,6 +46,8 @@ impl Scene {
             machine,
             now: Duration::ZERO,
             pause: None,
+            stalled: None,
+            is_paid: false,
             session_delay: None,
             inputs: VecDeque::new(),
             datagrams: Vec::new(),
@@ -102,6 +107,7 @@ impl Scene {
                 self.later(refusal.retry_after(), |it, now| _ = it.send(now, call));
                 self.refusals.push(refusal);
             }
+            Output::Answer(..) => self.is_paid = true,
             Output::Bind(socket) => self.machine.handle_bound(now, socket),
             Output::Request {
                 socket,
@@ -118,6 +124,13 @@ impl Scene {
                     part: &[0; 100],
                 };
                 self.datagrams.push((now, request.class()));
+                let stalled = self
+                    .stalled
+                    .as_mut()
+                    .map(|it| it.get_or_insert((socket, number)).0);
+                if stalled.is_some_and(|it| it.server == socket.server) {
+                    return;
+                }
                 if let Some(wait) =
                     (self.pause).and_then(|it| request.wait(Condition::default(), it))
                 {
@@ -192,6 +205,34 @@ fn a_phone_sends_nothing_in_a_pause_and_then_says_that_it_has_waited() {
             .iter()
             .all(|it| it.cause() == Cause::PoolFull)
     );
+}
+
+fn payment_at_a_stalled_gateway(pause: Duration, until: Duration) -> Scene {
+    let mut scene = Scene::phone(0, Patience::PHONE);
+    (scene.pause, scene.stalled) = (Some(pause), Some(None));
+    scene.play(&prove(|_| ()), until)
+}
+
+#[test]
+fn a_receipt_from_a_gateway_that_stalled_is_taken_at_once_though_the_copy_was_refused() {
+    for stall in [ms(400), seconds(2), seconds(8)] {
+        let mut scene = payment_at_a_stalled_gateway(seconds(20), stall);
+        let ((socket, number), now) = (scene.stalled.unwrap().unwrap(), scene.now);
+        let receipt = ReplyBody::Outcome(Default::default());
+        (scene.machine).handle_reply(now, socket, number, 900, receipt);
+        scene.insist(&prove(|_| ()), now + ms(1));
+        assert!(scene.is_paid && scene.dials.is_empty(), "{stall:?}");
+        assert!(scene.datagrams.len() <= 4, "{:?}", scene.datagrams);
+    }
+}
+
+#[test]
+fn a_dead_gateway_makes_another_ones_pause_no_longer() {
+    for pause in [ms(500), seconds(5), seconds(20)] {
+        let scene = payment_at_a_stalled_gateway(pause, pause + ms(700));
+        assert_eq!(scene.refusals.len(), 1, "{pause:?}");
+        assert!(scene.datagrams.last().unwrap().0 > pause, "{pause:?}");
+    }
 }
 
 #[test]

@@ -189,7 +189,13 @@ async fn in_trouble_a_phone_in_the_crowd_sends_what_the_shipped_client_does() {
             let all = format!("{name}, {links:?}:\n{real:?}\n{crowds:?}");
             assert!(real[1][0].0.abs_diff(crowds[1][0].0) <= 3, "{all}");
             let (real, crowds) = (without_times(real, most), without_times(crowds, most));
-            assert!(real.iter().any(|it| it.len() == most), "{all}");
+            // Today's phone hands a refusal to its wallet, and sends nothing after its request.
+            let sent = if name == "refused" && !old_links {
+                2
+            } else {
+                most
+            };
+            assert!(real.iter().any(|it| it.len() == sent), "{all}");
             assert_eq!(real, crowds, "{all}");
         }
     }
