@@ -171,7 +171,7 @@ pub fn end_nap() {
     THREADS.get().inspect(|it| it.home.thread.unpark());
 }
 
-/// How long a task lately waited for its turn, at a door or on the other threads.
+/// How long a door's task lately waited for its turn on its thread.
 pub fn turn_wait() -> Duration {
     Duration::from_nanos(
         THREADS
@@ -256,12 +256,10 @@ impl Threads {
             "door_threads_awake",
             "Threads that serve the public port beside the home thread",
         );
-        let (mut rota, mut probes) = (None, [Probe::default(), Probe::default()]);
+        let (mut rota, mut probe) = (None, Probe::default());
         for probed in (0..usize::MAX).cycle() {
             sleep(SAMPLE).await;
-            let runtimes = [&self.host_of(probed).runtime, &self.others];
-            let waits = (probes.iter_mut().zip(runtimes)).map(|(it, runtime)| it.renew(runtime));
-            let nanos = waits.max().unwrap_or_default().as_nanos() as u64;
+            let nanos = probe.renew(&self.host_of(probed).runtime).as_nanos() as u64;
             self.turn_wait_nanos.store(nanos, Relaxed);
             let away = Duration::from_nanos(self.away_nanos.swap(0, Relaxed));
             let home = self.home.load.lock().sample(Instant::now(), away);

@@ -28,8 +28,10 @@ const RISE: f64 = 0.003;
 const STEEPEST_RISE: f64 = 0.25;
 /// New payments that take less of the cores are not the cause of a queue, so they are spared its cure.
 const SPARED_PART: f64 = 0.5;
-/// The best rate is halved in 14 s.
-const FADING: f64 = 0.995;
+/// The best rate is halved in 35 s.
+const FADING: f64 = 0.998;
+/// So much of it is let in whatever the queue, which refusals or other programs may be keeping up.
+const KEPT_PART: f64 = 0.4;
 /// The weight of each tick in the recent rates.
 pub(super) const NEWEST: f64 = 0.3;
 
@@ -38,7 +40,7 @@ pub(super) const NEWEST: f64 = 0.3;
 pub enum Queue {
     /// Between the doors and the table.
     Table,
-    /// Any task, for its thread.
+    /// A door's tasks, for their thread.
     Thread,
     /// In sockets.
     Datagrams,
@@ -80,7 +82,7 @@ pub(super) struct Cores {
     carried: f64,
     payments: f64,
     capacity: f64,
-    /// The most that it has lately carried with the gate closed, and no queue.
+    /// The most that it has lately carried with no queue.
     best: f64,
 }
 
@@ -116,6 +118,9 @@ impl Cores {
         let growth = (grew / load.seconds).max(-0.5) * f64::from(self.is_strained());
         self.carried += NEWEST * (load.taken / (1.0 + growth) - self.carried);
         self.payments += NEWEST * (load.payments - self.payments);
+        let calmly_carried = self.carried * f64::from(self.short_ticks >= STANDING_TICKS);
+        self.best = calmly_carried.max(self.best * FADING);
+        let least = load.least.max(KEPT_PART * self.best);
         let ticks = if datagrams_wait {
             DATAGRAMS_TICKS
         } else {
@@ -133,15 +138,13 @@ impl Cores {
                 (self.capacity * (1.0 + rise)).min(self.capacity.max(1.5 * self.carried))
             }
         };
-        self.capacity = self.capacity.max(load.least);
-        let calmly_carried = self.carried.min(self.capacity) * f64::from(!self.is_strained());
-        self.best = calmly_carried.max(self.best * FADING);
+        self.capacity = self.capacity.max(least);
         let cut = 1.0 - wait.saturating_sub(long_wait).as_secs_f64() / DRAINS_IN;
         let for_payments = self.payments * 100.0 / Kind::Payments.share();
         let spared = for_payments * f64::from(self.payments < SPARED_PART * self.best);
         Some(
             (self.capacity * cut.max(DEEPEST_CUT))
-                .max(load.least)
+                .max(least)
                 .max(spared),
         )
     }

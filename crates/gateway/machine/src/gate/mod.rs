@@ -40,7 +40,7 @@ const LEAST_JOBS: f64 = 50.0;
 /// What a refusal on a session costs. A datagram's costs what its way in does.
 const REFUSAL_WORK: f64 = 0.15;
 /// Refusing never takes all of the cores: at least this much work is let in for each unit of it.
-const WORK_PER_REFUSAL: f64 = 0.25;
+const WORK_PER_REFUSAL: f64 = 0.75;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Totals {
