@@ -331,7 +331,9 @@ impl World {
     }
 
     fn ask(&mut self, index: usize, call: Option<CallId>, mut request: Request) -> Result<()> {
-        request.is_void.take_if(|_| self.setting.has_old_wallets);
+        if self.setting.has_old_wallets {
+            (request.is_void, request.is_cancel) = (None, None);
+        }
         let (it, node) = (&mut self.devices[index], Node::Device(index));
         let is_probe = request == Call::TIP.at_least(0);
         let allows_older = request.min_height < it.store.saved.progress.seen.height;

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use serde::Serialize;
 use tally_node::{NodeStatus, Peer, Role};
+use tally_protocol::RELEASE;
 
 use crate::Layout;
 
@@ -52,6 +53,24 @@ impl NodeReport {
         self.remarks = remarks(&self.status);
     }
 
+    /// A gateway of 0.6.0 misses those that are upgraded, and its alarm would stop the rolling restart.
+    pub(crate) fn excuse_older_gateways(reports: &mut [Self]) {
+        let is_gateway = |it: &Self| it.node.role == Role::Gateway;
+        let is_new = |it: &Self| it.status.release >= RELEASE;
+        if !reports.iter().any(|it| is_gateway(it) && is_new(it)) {
+            return;
+        }
+        let is_expected = |it: &mut String| it.starts_with("it can call no payment accepted");
+        for it in reports
+            .iter_mut()
+            .filter(|it| is_gateway(it) && !is_new(it))
+        {
+            if let Some(alarm) = it.status.alarm.take_if(is_expected) {
+                it.remarks = format!("until it is upgraded, {alarm}");
+            }
+        }
+    }
+
     /// The one that says it leads. Of two, the one with the higher block.
     pub fn leader(reports: &[Self]) -> Option<Peer> {
         let leaders = reports.iter().filter(|it| it.status.leader);
@@ -99,4 +118,33 @@ fn remarks(status: &NodeStatus) -> String {
         .chain(status.progress.iter().map(ToString::to_string))
         .collect::<Vec<_>>()
         .join("; ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_older_gateway_is_excused_only_for_missing_an_upgraded_one() {
+        let gateway = |release, alarm: Option<&str>| {
+            let status = NodeStatus {
+                ready: true,
+                release,
+                alarm: alarm.map(str::to_owned),
+                ..NodeStatus::default()
+            };
+            NodeReport::new(Peer::new(Role::Gateway, 0), Ok(status))
+        };
+        let (old, missing) = (RELEASE - 1, "it can call no payment accepted: no answer");
+        for (own, alarm, other, is_well) in [
+            (old, missing, RELEASE, true),
+            (old, missing, old, false),
+            (old, "its disk is full", RELEASE, false),
+            (RELEASE, missing, RELEASE, false),
+        ] {
+            let mut reports = [gateway(own, Some(alarm)), gateway(other, None)];
+            NodeReport::excuse_older_gateways(&mut reports);
+            assert_eq!(reports[0].is_well(), is_well, "{own} {alarm} {other}");
+        }
+    }
 }

@@ -54,6 +54,7 @@ impl Operator {
         let read = async |node| Some((node, Reading::parse(&self.metrics(node).await.ok()?)));
         let nodes = self.layout().nodes();
         let (readings, mut reports) = tokio::join!(join_all(nodes.map(read)), self.reports());
+        NodeReport::excuse_older_gateways(&mut reports);
         let retirements = self.retirements();
         (reports.iter_mut().filter(|it| retirements.shut_out(it)))
             .for_each(NodeReport::mark_as_shut_out);

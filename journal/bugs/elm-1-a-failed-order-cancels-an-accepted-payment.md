@@ -1,0 +1,11 @@
+# elm-1: an order that failed on one device cancelled another's accepted payment
+
+**Found by** a model that tested reservations with real wallets, before their release.
+
+**Cause.** Whatever moved nothing and came after the grant could pass a reservation. That was meant for a cancel, but a wallet also voids the key of every order that fails. The simulation's oracle made the same mistake.
+
+**Fix.** The wallet says in `is_cancel` whether its user asked, and the gateway holds back the rest. For a wallet that does not say, it holds back what has over half an hour to live.
+
+**What is left.** A cancel of any key passes, even if the accepted payment is for another. A wallet of 0.6.0 that races its own failed attempt with no void, as for a key that was kept local, looks like a change of keys.
+
+**Test.** `a_void_that_nobody_asked_for_waits_for_an_accepted_payment`. The oracle excuses a void only if its device's user has cancelled something, and `tally-sim --rivals` sends such voids.
