@@ -34,6 +34,8 @@ pub(super) enum Lane {
     Page,
     /// The page that the next note makes.
     Subscription,
+    /// A later page, from this position.
+    Ahead(u64),
     Nullifiers,
     Paths,
     /// The blocks of notes that were claimed from receipts.
@@ -45,6 +47,8 @@ pub(super) enum Lane {
     /// Whether the chain still holds the block at this height.
     Check(u64),
     Attempt(Serial),
+    /// The outcome of a claim that an order has replaced.
+    Overtaken,
     /// Shows a gateway an intent that lost its nonce before it was signed.
     Loss,
     /// A reference block for the device's proof.

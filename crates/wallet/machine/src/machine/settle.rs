@@ -10,6 +10,7 @@ use super::{
     BlockMark, Change, Done, Event, HeldNote, Settled,
     chain::Serial,
     orders::Pending,
+    top_ups::tops_up,
     work::{Step, unsound},
 };
 use crate::{
@@ -49,7 +50,7 @@ impl Step<'_> {
     }
 
     /// `None` if these keys cannot read the record, which stops the wallet.
-    fn open(
+    pub fn open(
         &mut self,
         intent: Intent,
         receipt: CheckedReceipt,
@@ -203,8 +204,11 @@ impl Step<'_> {
                 .reduce(|first, _| first)
                 .filter(|_| done.note.is_some());
             let known = self.work.orders.get(&done.key);
-            let is_other = known
-                .is_some_and(|it| !it.is_bare && !self.carries_out(&done.action, &it.order.action));
+            let is_other = known.is_some_and(|it| {
+                !it.is_bare
+                    && !self.carries_out(&done.action, &it.order.action)
+                    && !tops_up(settled, &done.action, &it.order.action)
+            });
             if is_other {
                 self.doom(&done.key, Failure::KeyReused);
             }

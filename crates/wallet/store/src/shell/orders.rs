@@ -118,6 +118,7 @@ if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
     ) -> Vec<impl Future<Output = Result<Commit, Error>>> {
         let (given, given_at) = (orders.clone(), call::began());
         let placed = self.with(move |driver| {
+            driver.store.begin_reads()?;
             let place = |(terms, key, action)| {
                 driver.place_at_once(
                     Prepared {
@@ -128,7 +129,9 @@ if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
                     action,
                 )
             };
-            Ok(Vec::from_iter(given.into_iter().map(place)))
+            let placed = Vec::from_iter(given.into_iter().map(place));
+            driver.store.end_reads();
+            Ok(placed)
         });
         // A wallet that has stopped says so again for each.
         let mut placed = placed.await.unwrap_or_default().into_iter();
@@ -402,7 +405,10 @@ impl Driver {
             action.check(self.handles.headers.keyring(), &self.wallet.account())?;
             let voided_at = book.voided_at(key)?;
             let is_tried = prepared.passes(voided_at);
-            let stored = book.order(key)?;
+            let stored = match (book.order(key)?, action) {
+                (Some(order), Action::TopUp(_)) => Some(book.as_top_up(order)?),
+                (stored, _) => stored,
+            };
             // A new try may have other details, also one that a later void ends.
             let stored = stored.filter(|it| match it.fate.has_failed() {
                 true => !is_tried && (it.action == *action || !prepared.terms.retry_failed),

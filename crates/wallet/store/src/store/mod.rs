@@ -3,12 +3,14 @@
 mod arrivals;
 mod balance;
 mod book;
+mod bulk;
 mod cipher;
 mod counts;
 mod create;
 mod cursors;
 pub mod disk;
 mod dropped;
+mod events;
 mod evidence;
 pub mod forks;
 mod history;
@@ -21,9 +23,11 @@ mod migrate;
 mod outbox;
 mod passed_over;
 mod payouts;
+mod refunds;
 mod requests;
 mod rewrite;
 mod rows;
+mod sealed_cursors;
 mod statement;
 mod succession;
 mod told;
@@ -45,11 +49,12 @@ pub use self::{
     book::Book,
     cipher::Passphrase,
     create::Unpublished,
+    events::{AccountEvent, EventPage, Happening},
     history::{Entry, HistoryPage, Kind, Reclaimable, ShownOrder, Status},
     holds::{HoldEntry, HoldStatus},
     incoming::Incoming,
     lost::{LostCursor, LostPayments},
-    requests::{Copied, RequestChanges, RequestSender, RequestStatus, Requested},
+    requests::{Copied, RequestChanges, RequestPage, RequestSender, RequestStatus, Requested},
     rows::{Commit, Fate, StoredOrder},
     statement::{
         Movement, MovementKind,
@@ -57,6 +62,7 @@ pub use self::{
     },
 };
 pub(crate) use self::{
+    events::Source,
     holds::HoldReader,
     requests::{ReadTo, WithdrawalStep},
     statement::UnreadableNote,
@@ -200,6 +206,16 @@ impl Store {
         &self.book
     }
 
+    /// Until [`end_reads`](Self::end_reads), all reads share one lock on the file. Write nothing in between.
+    pub(crate) fn begin_reads(&self) -> Result<(), Error> {
+        write::run(&self.book.connection, "BEGIN", [])
+    }
+
+    /// An error may have ended them already.
+    pub(crate) fn end_reads(&self) {
+        _ = write::run(&self.book.connection, "COMMIT", []);
+    }
+
     /// Whether another process is waiting to open the wallet.
     pub fn is_wanted(&self) -> bool {
         self.lock.is_wanted()
@@ -266,8 +282,10 @@ impl Store {
         self.check_unchanged()?;
         let (mut keys, mut mark) = (&self.keys, self.mark.clone());
         mark.progress.doubt_clock(self.clock_doubt);
-        for change in changes {
+        let written = bulk::put_first(&self.book, &keys.account(), changes)?;
+        for (place, change) in changes.iter().enumerate() {
             match change {
+                Change::Note(_) if written.contains(&place) => {}
                 Change::Keys(new) => {
                     put_keys(&db, new)?;
                     keys = new;
@@ -306,6 +324,9 @@ impl Store {
                 Change::Settled(settled) => {
                     let cancels = self.book.possible_cancels(settled)?;
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
+                    if !written.contains(&place) {
+                        write::put_consumed(&db, settled)?;
+                    }
                     voids::date_cancels(&db, &cancels)?;
                     voids::answer_cancels(&self.book, settled)?;
                     dropped::forget_answered(&self.book, settled)?;

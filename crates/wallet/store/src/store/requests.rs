@@ -1,5 +1,7 @@
 //! The one-time requests that the account has made, and the payments under their ids.
 
+mod endings;
+mod listing;
 mod merging;
 mod sharing;
 mod withdrawing;
@@ -7,15 +9,19 @@ mod withdrawing;
 use std::{collections::HashMap, rc::Rc};
 
 use rusqlite::{Transaction, TransactionBehavior};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tally_protocol::Hash;
 
-pub use self::sharing::{Copied, RequestChanges, RequestSender};
+pub(super) use self::endings::{Ending, EndingPlace};
 pub(crate) use self::withdrawing::{ReadTo, WithdrawalStep};
+pub use self::{
+    listing::RequestPage,
+    sharing::{Copied, RequestChanges, RequestSender},
+};
 use super::{
     Book, Incoming, Store,
     cursors::Cursors,
-    rows::{column, pack},
+    rows::{column, pack, unpack},
     vault::Vault,
     write::{SAFE_WRITES, put, run},
 };
@@ -36,12 +42,14 @@ pub struct Requested {
     pub terms: Option<RequestTerms>,
     /// The first claimed payment that met the terms of its link.
     pub settled_by: Option<Hash>,
+    /// How much of that payment has been given back.
+    pub refunded: u64,
     /// The first 1,000 claimed payments.
     pub payments: Vec<Incoming>,
     /// An unclaimed note meets its terms.
     awaits_claim: bool,
     /// By a date in this file, whatever the ledger has.
-    is_withdrawn_here: bool,
+    withdrawn_ms: Option<u64>,
     /// The chain clock at its withdrawal on the ledger.
     pub(crate) withdrawal_clock_ms: Option<u64>,
     is_closed: bool,
@@ -49,7 +57,7 @@ pub struct Requested {
     is_for_another_amount: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RequestStatus {
     Open,
@@ -67,7 +75,7 @@ pub enum RequestStatus {
 impl Requested {
     /// `time_ms` is the date of a block up to which the mailbox has been read.
     pub fn status_at(&self, time_ms: u64) -> RequestStatus {
-        let is_withdrawn = self.is_withdrawn_here || self.withdrawal_clock_ms.is_some();
+        let is_withdrawn = self.withdrawn_ms.is_some() || self.withdrawal_clock_ms.is_some();
         match (self.terms, self.settled_by) {
             _ if self.is_closed => RequestStatus::Closed,
             (_, None) if is_withdrawn && !self.awaits_claim => RequestStatus::Withdrawn,
@@ -196,35 +204,58 @@ impl<'a> Judge<'a> {
             return Ok(Incoming::new(cursor, held));
         };
         if !self.requests.contains_key(id) {
-            self.requests.insert(id.to_owned(), self.payments_of(id)?);
+            let claimed = (cursor > 0).then_some((cursor, held));
+            self.requests
+                .insert(id.to_owned(), self.payments_beside(id, claimed)?);
         }
         Ok(self.requests[id].judge(cursor, held))
     }
 
     fn payments_of(&self, id: &str) -> Result<RequestPayments, Error> {
+        self.payments_beside(id, None)
+    }
+
+    /// Most requests have one payment. If that is at hand as `claimed`, one query finds the rest.
+    fn payments_beside(
+        &self,
+        id: &str,
+        claimed: Option<(u64, &HeldNote)>,
+    ) -> Result<RequestPayments, Error> {
+        let mut query = self.book.connection.prepare_cached(
+            "SELECT (SELECT body FROM made_requests WHERE id = ?1), (SELECT time_ms FROM withdrawn_requests WHERE id = ?1),
+                (SELECT nullif(clock_ms, 0) FROM voided WHERE key = ?2), (SELECT settled_by FROM closed_requests WHERE id = ?1),
+                (SELECT iif(count(*) = 1, min(position), NULL) FROM requests WHERE id = ?1)",
+        )?;
+        let values = [id, &PaymentRequest::withdrawal_key(id).to_string()];
+        let (uri, withdrawn_ms, withdrawal_clock_ms, closed_by, only): (
+            Option<Vec<u8>>,
+            _,
+            _,
+            Option<_>,
+            Option<u64>,
+        ) = query.query_one(values, |row| row.try_into())?;
+        let request = uri.map(|it| unpack::<String>(&it)?.parse().or(Err(Error::Damaged)));
         let mut found = RequestPayments {
-            request: self.book.made_request(id)?,
-            withdrawn_ms: self.book.withdrawn_at(id)?,
-            withdrawal_clock_ms: self.book.withdrawal_clock(id)?,
-            closed_by: self.book.closed_by(id)?,
+            request: request.transpose()?,
+            withdrawn_ms,
+            withdrawal_clock_ms,
+            closed_by: closed_by.map(Hash),
             keys: self.keys.clone(),
             payments: Vec::new(),
             first_stamped: None,
             settling: None,
             highs: Vec::new(),
         };
-        let mut query = self.book.connection.prepare_cached(
-            "SELECT cursor, body FROM requests JOIN consumed USING (position)
-                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
-        )?;
-        let (cursors, mut rows, mut most) = (self.cursors, query.query([id])?, 0);
-        while let Some(row) = rows.next()? {
-            let held: HeldNote = column(row, 1)?;
+        found.payments = match claimed.filter(|(_, held)| only == Some(held.position)) {
+            Some((cursor, held)) => vec![(cursor, held.clone())],
+            None => self.claimed_under(id)?,
+        };
+        let mut most = 0;
+        for (at, (_, held)) in found.payments.iter().enumerate() {
             if held.note.amount > most {
                 most = held.note.amount;
-                found.highs.push(found.payments.len());
+                found.highs.push(at);
             }
-            found.payments.push((cursors.of(row.get(0)?), held));
         }
         found.first_stamped = found
             .payments
@@ -236,6 +267,17 @@ impl<'a> Judge<'a> {
             .position(|(_, held)| found.meets_terms(held));
         Ok(found)
     }
+
+    fn claimed_under(&self, id: &str) -> Result<Vec<(u64, HeldNote)>, Error> {
+        let mut query = self.book.connection.prepare_cached(
+            "SELECT cursor, body FROM requests JOIN consumed USING (position)
+                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
+        )?;
+        let claimed = query.query_and_then([id], |row| {
+            Ok((self.cursors.of(row.get(0)?), column(row, 1)?))
+        })?;
+        claimed.collect()
+    }
 }
 
 impl Book {
@@ -243,7 +285,11 @@ impl Book {
     /// claimed a payment under it.
     pub fn requested(&self, id: &str) -> Result<Option<Requested>, Error> {
         let _snapshot = self.whole_snapshot()?;
-        let found = Judge::new(self)?.payments_of(id)?;
+        self.requested_by(&Judge::new(self)?, id)
+    }
+
+    fn requested_by(&self, judge: &Judge, id: &str) -> Result<Option<Requested>, Error> {
+        let found = judge.payments_of(id)?;
         let unclaimed = self.unclaimed_payments(id)?;
         let settling = found.settling.map(|at| &found.payments[at].1);
         let mut notes = settling
@@ -256,15 +302,17 @@ impl Book {
             .map(PaymentRequest::terms)
             .or(paid_terms);
         let payments = found.payments.iter().take(MOST_PAYMENTS_LISTED);
+        let settled_by = found.closed_by.or(settling.map(|held| held.commitment));
         let requested = Requested {
             terms,
-            settled_by: found.closed_by.or(settling.map(|held| held.commitment)),
+            settled_by,
+            refunded: settled_by.map_or(Ok(0), |it| self.refunded(&it))?,
             is_closed: found.closed_by.is_some(),
             payments: payments
                 .map(|(cursor, held)| found.judge(*cursor, held))
                 .collect(),
             awaits_claim: unclaimed.iter().any(|it| found.meets_terms(it)),
-            is_withdrawn_here: found.withdrawn_ms.is_some(),
+            withdrawn_ms: found.withdrawn_ms,
             withdrawal_clock_ms: found.withdrawal_clock_ms,
             is_for_another_amount: paid_terms.map(|it| it.amount) != terms.map(|it| it.amount),
             request: found.request,
@@ -293,7 +341,7 @@ impl Book {
         Ok(request)
     }
 
-    fn stamping_keys(&self) -> Result<Option<(Keys, Generation)>, Error> {
+    pub(super) fn stamping_keys(&self) -> Result<Option<(Keys, Generation)>, Error> {
         Ok(match self.setting("keys")? {
             Vault::Plain(keys) => Some((keys, self.progress()?.generation)),
             Vault::Sealed { .. } => None,

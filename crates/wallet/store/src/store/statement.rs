@@ -95,15 +95,15 @@ pub(crate) struct UnreadableNote {
 
 /// One transaction, and where its notes and orders are in the file.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct StatementRow {
-    transaction: IntentId,
-    nonce: u64,
-    height: u64,
-    time_ms: u64,
+pub(super) struct StatementRow {
+    pub transaction: IntentId,
+    pub nonce: u64,
+    pub height: u64,
+    pub time_ms: u64,
     /// What genesis gave, if this is the account's first.
     opening: u64,
-    balance: u64,
-    cursors: (u64, u64),
+    pub balance: u64,
+    pub cursors: (u64, u64),
     places: (i64, i64),
 }
 
@@ -226,7 +226,7 @@ impl Book {
         Ok(found)
     }
 
-    fn summary(&self, nonce: u64) -> Result<Option<StatementRow>, Error> {
+    pub(super) fn summary(&self, nonce: u64) -> Result<Option<StatementRow>, Error> {
         self.body("SELECT body FROM statement WHERE nonce = ?", [nonce])
     }
 
@@ -267,7 +267,7 @@ impl Book {
     }
 
     /// Money comes in before it goes out, so that no balance is below 0.
-    fn movements(
+    pub(super) fn movements(
         &self,
         summary: &StatementRow,
         before: u64,
@@ -371,6 +371,21 @@ impl Book {
             .into_iter()
             .filter_map(movement)
             .collect())
+    }
+
+    /// The file has a top-up that has committed as a payment. This gives it its own form again.
+    pub(crate) fn as_top_up(&self, mut order: StoredOrder) -> Result<StoredOrder, Error> {
+        if let (Action::Pay(payment), Fate::Committed(commit)) = (&order.action, &order.fate)
+            && let Some(summary) = self.summary(commit.nonce)?
+            && let Some(first) = self.body::<StoredOrder>(
+                "SELECT body FROM orders WHERE place = ?",
+                [summary.places.0],
+            )?
+            && matches!(first.action, Action::Mint(_))
+        {
+            order.action = Action::TopUp(payment.clone());
+        }
+        Ok(order)
     }
 
     /// Files before version 5 did not keep each transaction's balance, and only the keys show it.
