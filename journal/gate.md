@@ -66,3 +66,56 @@ The simulation's door had one price for every datagram and one for every call, s
 | A ping | 5.5 | 29, as measured |
 
 The gate's own weights follow those: a read of 18 µs is 1, a transaction with its proof and receipt 3, a datagram 1 more, and a handshake 8.
+
+## On processes
+
+[gate-rows.py](gate-rows.py) plays one row: two gateways share 12% or 25% of one core beside a real-time loop, and the overload lasts 20 s, with deadlines of 8 s. Eight rows ran at once on 32 quiet threads.
+**No run is valid**: the generator was 30 to 500 ms late at its worst, and no audit was read. The limits are rough. Two ramps of each program at 12% gave 261 and 261 before, and 364 and 261 with the gate. With four phones in five cold, they gave 134 and 134, and 196 and 134.
+The gate's rows use the higher, and those at 25% use a guess of 2.2 times that. So compare the rates as well as the shares.
+
+Payments a second in the worst 10 s, and the time until every second's p99 is under 1 s:
+
+| Core | Cold | Offered | 9c9b04e0, at its own lower limit | A floor of 1,000 | A floor of 100, and a probe of the other threads | **A floor in proportion** |
+|---|---|---|---|---|---|---|
+| 12% | 0.1 | 2 × 364 | 449; 5 s | 450, 582; 3 and 6 s | 62; never | Not run |
+| 12% | 0.1 | 4 × 364 | 229; never | 99, 740; never, 7 s | 87; never | 262, 338 (72, 93%); 6 s, 6 s |
+| 12% | 0.1 | 10 × 364 | 52; never | 0, 2; never | 0; never | Not run |
+| 12% | 0.8 | 2 × 196 | 100; never | 148, 227; never | 36; never | 113, 201 (58, 103%); 7 s, 15 s |
+| 12% | 0.8 | 4 × 196 | 119; never | 7, 160; never | 35; never | Not run |
+| 12% | 0.8 | 10 × 196 | 260; never | 9, 5; never | 41; never | Not run |
+| 25% | 0.1 | 4 × 800 | | | | 1,156, 1,743 (144, 218%); 7 s, 4 s |
+| 25% | 0.8 | 4 × 430 | | | | 374, 405 (87, 94%); 8 s, 6 s |
+
+The floor of 100 was built without link-time optimisation. Watches peaked at 58,809 before at ten times the limit, and at 19,084 with the gate.
+
+**The simulation had shown none of the collapses with the floor of 1,000.** A unit of work took these starved gateways about three times its price, so the floor of 1,000 units a second was all that they could carry. They admitted 350 payments a second, paid none, and called themselves unfit.
+**The opposite was as bad.** Refusals and a shared core keep a queue up that no cut shortens, so the rate sat on its floor. The floor is now three quarters of the refusals' work, or two fifths of what the gateway has carried with no queue.
+The probe of the other threads went in and out with the floor of 100, so its own effect is not known.
+
+Other settings, one run of the last column's four rows each:
+
+| Setting | Paid, in the order above | Rows that were never calm |
+|---|---|---|
+| A long wait is 90 ms | 113%, 110%, 267%, 106% | One, and two took 12 and 14 s |
+| 150 ms, which hides a small socket's drops | 81%, 101%, 156%, **0%** | One |
+| 90 ms, and the rate falls half as fast | 127%, 121%, 261%, 107% | One |
+| Floors of 1.5 and 0.6 | 127%, 124%, 300%, 166% | Two |
+| 90 ms, floors of 0.4 and 0.25 | 74%, 71%, 215%, 67% | Two |
+| 150 ms, a floor of 1.5 | 130%, 75%, 244%, 10% | Three |
+
+More patience pays more and recovers less. Only the chosen setting was calm again in every row. With 12% of a core it also refused some taps in one run's first 3 s, at half the limit.
+
+## What is not met
+
+- **90% and calm in 5 s** held together in one run of eight. Ten times the limit, wallets of 0.6.0 and deadlines of 120 s were not measured on processes with the last version.
+  With the floor of 1,000 and the wallets of 9c9b04e0, four times the limit paid 89 and 99% with a tenth cold, and 1 and 8% with four fifths.
+- **In the simulation,** before the floors changed: narrow replicas' cores held at two and four times (123 and 116%), and dispatchers at twice (159%). Gateways' cores paid 133 to 184%, and 67 to 90% with old wallets, but most rows were never calm.
+  Replicas' links paid 87% and gateways' packets 100% at twice the limit, and neither was calm. A gateway does not see its own link.
+- **Dispatchers at four times** carried about half of their rate for seconds on end, while their delay grew with next to nothing let in. It looks like record-9, and was not traced.
+- **The known issues' scripts** ran once, with the floor of 1,000. crush-4 did not show. accept-1, pings-1 and crush-3 did, and region-3's could not start.
+- **The gate cannot take back what it let in before it closed** (gate-1), where the lanes could put payments ahead of it. Half a second of a flood is seconds of queue, and the cut that drains it refuses other kinds too.
+  Three of the lanes' tests fail for that in virtual time, and are kept as they were in substance, expected to fail. In two, the floor that follows the refusals is also above what the cores carry, since refusals cost that model nothing.
+  Doors with cores of their own could do the same to a real table. Holding the estimate still while the queue drains changed next to nothing.
+- **What an overload leaves behind drains slowly on starved cores** (gate-2). With the floor of 100, 80 s after a rush two gateways on 30% of a core still refused 1,500 to 2,500 calls a second, and 5,367 of 34,503 expired payers had not been told. 0.6.0 had cleared those. It was not run again with the last floor.
+- **A question about a refused payment costs a replica one read,** where the gateway answered from a watch. Only the gateway's own cores bound those.
+- **After an outage, outcomes have 7% of short cores,** where the lanes gave them 60%. Reads that the outage has kept were let in already, and still go first.

@@ -237,7 +237,7 @@ fn the_questions_of_those_who_were_shed_start_no_watch_and_a_committed_one_is_an
     let paid = world.first(1);
     world.commit_elsewhere(&paid);
     assert!(refused(&offer(&mut world, 4, 2500).0) > 0);
-    let watched = world.figures().accounts;
+    let (watched, reads) = (world.figures().accounts, world.reads());
     let crowd: Vec<_> = (2..2000)
         .map(|it| world.await_outcome(&world.first(it), 0))
         .collect();
@@ -246,7 +246,8 @@ fn the_questions_of_those_who_were_shed_start_no_watch_and_a_committed_one_is_an
     world.run(700);
     world.receipt(&asker, &paid);
     assert!(waiter.is_pending() && crowd.iter().all(Phone::is_pending));
-    assert!(world.figures().accounts <= watched);
+    // With no watch, each question costs a replica one read.
+    assert!(world.figures().accounts <= watched && world.reads() - reads < 2100);
 }
 
 /// At full size, a batch's way to its receipts took 210 ms at 70,000 taps a second, and 420 at 100,000.
