@@ -11,8 +11,8 @@ use tally_protocol::Run;
 use crate::{
     Caller, Output, StreamId,
     limits::{
-        LATE_SLICE, LONGEST_BLOCK, LONGEST_PROBATION, MOVING_A_WATCH, NAMING_A_WATCH, PROBE_PERIOD,
-        ROW_WAIT, SILENCE, TICK,
+        LATE_SLICE, LONGEST_BLOCK, LONGEST_PROBATION, MOVING_A_WATCH, NAMING_A_WATCH, PROBATION,
+        PROBE_PERIOD, ROW_WAIT, SILENCE, TICK,
     },
     outbox::Outbox,
     replicas::Replicas,
@@ -147,10 +147,16 @@ impl Feed {
             self.last_even = now;
         }
         // A move names every watch again, so one that only evens the spread waits in proportion.
+        let moving = MOVING_A_WATCH * watches;
+        // All of a replica's gateways see one slow probe, and their moves would slow the next replica.
+        // So while its slices come, many watches wait to see whether it is well after its probation.
+        let is_patient =
+            now < self.last_even + 2 * (2 * moving).min(PROBATION) && now < progress + LATE_SLICE;
         let may_stay = |it: usize| {
             it == best
+                || (is_patient && replicas.serves(it) && !replicas.is_usable(it))
                 || now < self.last_outage + 2 * PROBE_PERIOD
-                || (now < self.last_even + MOVING_A_WATCH * watches && replicas.is_usable(it))
+                || (now < self.last_even + moving && replicas.is_usable(it))
                 || (now < self.settled_until && replicas.is_usable(it))
                 || (self.has_moved && replicas.serves(it))
         };

@@ -252,3 +252,24 @@ fn a_receipt_does_not_wait_for_a_replica_that_answers_probes_and_cuts_no_block()
     world.run(500);
     world.receipt(&phone, &intent);
 }
+
+#[test]
+fn many_watches_stay_with_a_replica_through_a_hiccup_and_leave_one_that_stays_slow() {
+    let mut world = World::new();
+    let tags = (0..20_000u64).map(|it| Tag(it.to_le_bytes()));
+    let _listeners = Vec::from_iter(tags.map(|tag| world.call(mailbox(tag, 0, 3_600_000))));
+    world.run(1000);
+    let source = world.figures().feed_from.unwrap();
+    let mut payers = 1..;
+    let mut stays = |world: &mut World, delay_ms: u64, for_ms: u64| {
+        world.replicas[source].delay = Duration::from_millis(delay_ms);
+        (0..for_ms / 100).all(|_| {
+            world.submit(&world.first(payers.next().unwrap()));
+            world.run(100);
+            world.figures().feed_from == Some(source)
+        })
+    };
+    assert!(stays(&mut world, 0, 1000));
+    assert!(stays(&mut world, 100, 400) && stays(&mut world, 0, 6000));
+    assert!(!stays(&mut world, 100, 5000));
+}
