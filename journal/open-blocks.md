@@ -74,6 +74,20 @@ At 170,000 a second the five replicas had 16 threads and used 13, so this is a s
 **Without idle cores, steps gain nothing that these runs can show.** The close waits for the step that is under way, and steps cost up to a sixth more CPU, since each hashes the tops of the trees again.
 After these runs we held a block to eight steps.
 
+## On the full fleet
+
+One run of [the same stairs](stairs-with-watches.md), with reservations and the new gate too:
+
+| Taps a second | Judging after the close | Close to proof | Batch to receipt | Target |
+|---|---|---|---|---|
+| 30,000, before | 31 / 152 | 53 / 232 | 159 / 307 | |
+| 30,000 | 6 / 58 | 29 / 82 | **130 / 223** | 150 / 250 |
+| 100,000 | 18 / 100 | 54 / 148 | **195 / 384** | 180 / 350 |
+
+The spike's target is missed, [partly because feeds moved between regions](feeds-that-stay.md).
+
+Beside one replica and two gateways of 0.6.0, two new replicas judged 60% of 194,000 transactions early. All three attested the same headers, and the audit of 0.6.0 was clean.
+
 ## Checking a group's signatures together
 
 Every gateway's last batch comes with the close. A follower checked them one by one before it could judge any: about 100 signatures at 41 µs, with 54 gateways. It now checks up to 256 KiB of entries at once, at 7 to 20 µs a signature.
@@ -95,5 +109,5 @@ The payee would still wait for the block. It is a tenth of a cold payment's wait
 
 ## What stands in the way
 
-A gateway takes its blocks from one replica, and leaves it only once a slice is 150 ms late. So a replica that is slower by less than that shows in the waits of its own gateways.
+A gateway takes its blocks from one replica, and leaves it only once a slice is 150 ms late or its probes stay slow. So a replica that is slower by less than that shows in the waits of its own gateways.
 Steps hide a starved replica's judging for as long as it keeps up at all, but not its other delays. We did not measure one starved replica among healthy ones.
