@@ -33,4 +33,4 @@ At 160,000 transactions a second the way took 195 / 384 ms, where the target is 
 - A checkpoint is a small part. In the seconds with one, the rest took 26 ms against 19, and at 30,000 taps 8.5 against 8.4.
 - Their threads waited for 5.4 cores beside 2.5 idle ones. A block's steps come in bursts, when eight workers, the reads and the machine's tunnels (1.3 cores) all want to run. That is our guess, since the samples have no waits by thread.
   Fewer workers, or a lower priority for reads, is the next thing to try.
-- A feed from another region adds 15 to 35 ms to each of its receipts.
+- A feed from another region adds 15 to 35 ms to each of its receipts. After a late slice a gateway still stays where it lands for 16 s, however far that is.

@@ -42,7 +42,17 @@ No item is worth more than a fifth, and the target needs a third. So a machine's
 
 ## Why transactions starved
 
-A refused transaction came back into the lane of retries (aa722c9c), which had one turn in eight, and was refused again. One in ten of all offers was refused, so a few waited for 16 s while newer ones took 0.3. The cure belongs to the gateway's gate.
+A refused transaction came back into the lane of retries (aa722c9c), which had one turn in eight, and was refused again. One in ten of all offers was refused, so a few waited for 16 s while newer ones took 0.3. The gate now lets proved transactions queue for 1 s, and does not rank a refused one behind a new one.
+
+That helps, but **a wait can still exceed 2 s**. These are three runs of 20 s at 796ca2ee, with the default options, on a machine without AVX-512:
+
+| Committed/s | Refused/s | p99, ms | Longest, ms | The log's commit, mean ms |
+|---|---|---|---|---|
+| 244,000 | 56,000 | 1,047 | 5,258 | 157 |
+| 230,000 | 56,000 | 1,288 | 4,691 | 217 |
+| 230,000 | 0 | 1,059 | 1,490 | 224 |
+
+The log's commit took 16 ms in the earlier runs, so here the one disk probably bound first. A refused sender comes back at once, and among so many a few are refused again and again: the gate knows no transaction's age.
 
 ## A floor that grows with the fleet, and stays
 

@@ -74,6 +74,19 @@ At 170,000 a second the five replicas had 16 threads and used 13, so this is a s
 **Without idle cores, steps gain nothing that these runs can show.** The close waits for the step that is under way, and steps cost up to a sixth more CPU, since each hashes the tops of the trees again.
 After these runs we held a block to eight steps.
 
+The finished code (796ca2ee) then ran on another such machine. Three replicas, one in each region, have the same limit as five, and had 16 threads between them. These have no run of the old code beside them.
+
+| | Judging after the close | Batch to receipt | Whole wait |
+|---|---|---|---|
+| 170,000 a second, three replicas | 6 / 18 | 134 / 226 | 196 / 281 |
+| The same | 7 / 19 | 135 / 221 | 199 / 282 |
+| The same | 5 / 14 | 177 / 279 | 229 / 364 |
+| 51,000, five replicas | 5 / 19 | 118 / 197 | 165 / 290 |
+| The same, with a replica of b held to one thread | 4 / 56 | 112 / 193 | 150 / 238 |
+
+The starved replica took 20 ms after the close and the others 4, and one second in ten showed it, with a p99 of 327.
+We take the third and fourth rows for feeds from another region: the run pauses leaders until a leads, and a gateway whose stream has failed stays where it lands for 16 s. We did not record the feeds.
+
 ## On the full fleet
 
 One run of [the same stairs](stairs-with-watches.md), with reservations and the new gate too:
@@ -110,4 +123,4 @@ The payee would still wait for the block. It is a tenth of a cold payment's wait
 ## What stands in the way
 
 A gateway takes its blocks from one replica, and leaves it only once a slice is 150 ms late or its probes stay slow. So a replica that is slower by less than that shows in the waits of its own gateways.
-Steps hide a starved replica's judging for as long as it keeps up at all, but not its other delays. We did not measure one starved replica among healthy ones.
+Steps hide a starved replica's judging for as long as it keeps up at all, but not its other delays.
