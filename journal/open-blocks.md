@@ -74,6 +74,33 @@ At 170,000 a second the five replicas had 16 threads and used 13, so this is a s
 **Without idle cores, steps gain nothing that these runs can show.** The close waits for the step that is under way, and steps cost up to a sixth more CPU, since each hashes the tops of the trees again.
 After these runs we held a block to eight steps.
 
+The finished code (796ca2ee) then ran on another such machine. Three replicas, one in each region, have the same limit as five, and had 16 threads between them. These have no run of the old code beside them.
+
+| | Judging after the close | Batch to receipt | Whole wait |
+|---|---|---|---|
+| 170,000 a second, three replicas | 6 / 18 | 134 / 226 | 196 / 281 |
+| The same | 7 / 19 | 135 / 221 | 199 / 282 |
+| The same | 5 / 14 | 177 / 279 | 229 / 364 |
+| 51,000, five replicas | 5 / 19 | 118 / 197 | 165 / 290 |
+| The same, with a replica of b held to one thread | 4 / 56 | 112 / 193 | 150 / 238 |
+
+The starved replica took 20 ms after the close and the others 4, and one second in ten showed it, with a p99 of 327.
+We take the third and fourth rows for feeds from another region: the run pauses leaders until a leads, and a gateway whose stream has failed stays where it lands for 16 s. We did not record the feeds.
+
+## On the full fleet
+
+One run of [the same stairs](stairs-with-watches.md), with reservations and the new gate too:
+
+| Taps a second | Judging after the close | Close to proof | Batch to receipt | Target |
+|---|---|---|---|---|
+| 30,000, before | 31 / 152 | 53 / 232 | 159 / 307 | |
+| 30,000 | 6 / 58 | 29 / 82 | **130 / 223** | 150 / 250 |
+| 100,000 | 18 / 100 | 54 / 148 | **195 / 384** | 180 / 350 |
+
+The spike's target is missed, [partly because feeds moved between regions](feeds-that-stay.md).
+
+Beside one replica and two gateways of 0.6.0, two new replicas judged 60% of 194,000 transactions early. All three attested the same headers, and the audit of 0.6.0 was clean.
+
 ## Checking a group's signatures together
 
 Every gateway's last batch comes with the close. A follower checked them one by one before it could judge any: about 100 signatures at 41 µs, with 54 gateways. It now checks up to 256 KiB of entries at once, at 7 to 20 µs a signature.
@@ -95,5 +122,5 @@ The payee would still wait for the block. It is a tenth of a cold payment's wait
 
 ## What stands in the way
 
-A gateway takes its blocks from one replica, and leaves it only once a slice is 150 ms late. So a replica that is slower by less than that shows in the waits of its own gateways.
-Steps hide a starved replica's judging for as long as it keeps up at all, but not its other delays. We did not measure one starved replica among healthy ones.
+A gateway takes its blocks from one replica, and leaves it only once a slice is 150 ms late or its probes stay slow. So a replica that is slower by less than that shows in the waits of its own gateways.
+Steps hide a starved replica's judging for as long as it keeps up at all, but not its other delays.
