@@ -5,7 +5,7 @@
 [The bulk](bulk-load.md) took 225 µs of CPU a transaction on one machine, and 600 to 800 on [the fleet](stairs-with-watches.md). It kept its schedule there only up to 50,000 taps a second.
 The aim was 100 µs, and 100,000 taps a second from 130 cores.
 
-**The first aim is missed.** It now takes about 220 µs with 2 gateways, as before, and 300 with 54, from 420. Only a fleet can show whether it keeps its schedule at 100,000.
+**The first aim is missed.** It now takes about 220 µs with 2 gateways, as before, and 300 with 54, from 420. On the fleet it takes 340, and [kept its schedule](#on-the-fleet) at 100,000 taps a second.
 
 ## Where it went
 
@@ -80,6 +80,26 @@ Real wallets asked for 31,684 and sent 31,698. Both left 71.3% unpaid, with a cl
 The phones' clock stands still after 50 ms of a stall, and a steady phone copies its payment after 30 ms of silence. So a packet that a stall held back for 30 to 50 ms made its phone send a copy,
 which a test in virtual time confirms, and that costs the pool a second proof. That may be a part of the 4 to 7% of copies on the fleet. A packet that leaves late now gets its answer that much sooner, as far as its way down allows.
 
+## On the fleet
+
+`lab/fleet/stairs.toml` was played once more, with the same 40 load machines of 6 cores. **It was the first valid run at full size.** The servers had changed too, and no longer collapsed, and the hosts were others.
+
+| | Before | Now |
+|---|---|---|
+| µs a transaction at 30,000 taps a second; at 100,000 | 800; late | 535; 337 |
+| Sessions' packets a second at 30,000 | 480,000 | 257,000 |
+| Taps over 50 ms late, in the worst 10 s | 89% | 0.14% |
+| The bulk's reactions, likewise | | 0.36% |
+| Cold p50 / p99 over the run, ms: real wallets; the bulk | | 512 / 918; 509 / 905 |
+
+At 100,000 the generator had 54 cores busy. The median machine had 2.9 of its 6 idle and 0.8 in its virtual network. So 130 cores might do, but **that was not tried**.
+
+The audit found 129 outcomes late by the clock, and excused all by a pause. In seconds 110 to 113 the log stalled, and wallets got 32,000 refusals. The 1,125 cold taps that waited over 5.5 s were all made in seconds 110 to 117.
+17 of them were real wallets', which is their share, so the bulk did not cause it. Only one payment of the run did not commit, and it heard so after 53 ms. So the 129 had committed, and their wallets sat out a pause.
+The one unpaid tap expired, and was not a plain cold tap. Neither can be named, since the list of payments stayed on the fleet.
+
+That excuse was too wide. A refusal of any call, such as a mailbox read, excused all of a phone's open payments, and so did a client's own refusal. Now only a gateway's refusal of a call about that payment does.
+
 ## What stands in the way
 
 The profile is flat. As shares of the bulk's threads, with six gateways:
@@ -105,7 +125,7 @@ For `cold-evening.toml --scale 3`, 50,000 transactions a second at 280 µs for t
 It printed 32 µs a transaction for the generator, since it kept only the first part's CPU time. It now adds them up.
 
 Its 140 s on 8 cores, from the samples: 20 s reading 40 records on one thread, 25 s building the ledger of 30 million accounts, 80 s replaying, and 12 s writing the results.
-The records are now read together and the largest results written together, which should save about 20 s. That was not timed at full size.
+The records are now read together and the largest results written together. The replay is unchanged, and the audit of the valid run's 20 million transactions took 126 s.
 The replay kept 5.5 cores busy: 2.6 in the ledger, 1.4 checking proofs and books, and the rest fetching five copies of each block. At that price 18 million transactions are over 500 core-seconds, so **60 s cannot be had on 8 cores**.
 
 ## The servers, from the same samples

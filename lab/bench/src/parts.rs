@@ -17,7 +17,7 @@ use tally_protocol::{NetworkId, decode, encode};
 
 use crate::plan::Part;
 
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 
 /// What one generator saw of a run.
 pub trait Merge: BorshSerialize + BorshDeserialize + Send {

@@ -46,7 +46,7 @@ pub struct Row {
     pub deadline: u64,
     /// When the payer came back from the last drop that hit this payment.
     pub dropped_until: Option<Ms>,
-    /// From and until when a gateway's refusal for overload last told the payer to pause, while in doubt.
+    /// From and until when a gateway last refused one of its own calls with a pause, while in doubt.
     pub pause: Option<(Ms, Ms)>,
     pub claim_due: Option<Ms>,
     pub claim_dropped: bool,
@@ -165,6 +165,8 @@ pub struct Evidence {
     pub headers: BTreeSet<(u64, Hash)>,
     /// Answers from below a height that the asker had seen, or whose proofs do not hold.
     pub bad_answers: u64,
+    /// Answers that said "accepted", or that a job stays queued.
+    pub promises: u64,
     pub beliefs: Vec<Belief>,
     pub forged_sent: u64,
     /// The forged intents that differ from the honest one. The rest differ only in their proof.
@@ -189,6 +191,7 @@ impl Evidence {
         self.nevers.extend(other.nevers);
         self.headers.extend(other.headers);
         self.bad_answers += other.bad_answers;
+        self.promises += other.promises;
         self.beliefs.extend(other.beliefs);
         self.forged_sent += other.forged_sent;
         self.forged.extend(other.forged);

@@ -1,6 +1,7 @@
 //! Holds the committed blocks against the wallets' own records.
 
 mod deadline;
+mod held_back;
 mod read_back;
 #[cfg(test)]
 mod tests;

@@ -20,7 +20,7 @@ use tally_cluster::Operator;
 use tally_protocol::{Block, HeaderChecker, JudgedEntry};
 use tokio::{runtime::Handle, task::block_in_place};
 
-use super::{Audit, Findings};
+use super::{Audit, Findings, held_back};
 use crate::{history::History, plan::Plan, record::Record, workload::Workload};
 
 /// How long a replica may take over one answer. It may be restarting, or fetching old blocks.
@@ -148,7 +148,7 @@ pub async fn read_back(
     // The two checks each have a thread, and neither waits for the other at every block.
     let ((to_audit, for_audit), (to_replay, for_replay)) = (
         sync_channel::<Vec<_>>(BLOCKS_AHEAD),
-        sync_channel(BLOCKS_AHEAD),
+        sync_channel::<Block>(BLOCKS_AHEAD),
     );
     let audit = || {
         let mut audit = Audit::new(workload, plan, record, keyring, &funded);
@@ -161,10 +161,14 @@ pub async fn read_back(
             Some(dir) => Auditor::from_checkpoint(keyring.clone(), &funded, dir)?,
             None => Auditor::new(keyring.clone(), funded.clone())?,
         };
-        for_replay
-            .into_iter()
-            .try_for_each(|it| replay.check(&it))?;
-        anyhow::Ok(replay)
+        let mut held_before = 0;
+        for block in for_replay {
+            replay.check(&block)?;
+            if block.signed.header.time_ms < record.start_unix_ms {
+                held_before = replay.report().held_back.rejections;
+            }
+        }
+        anyhow::Ok((replay, held_before))
     };
     let feed = async move {
         for height in first..=last {
@@ -183,7 +187,7 @@ pub async fn read_back(
         }
         anyhow::Ok(())
     };
-    let (mut findings, replay) = block_in_place(|| {
+    let (mut findings, (replay, held_before)) = block_in_place(|| {
         thread::scope(|scope| {
             let (audit, replay) = (scope.spawn(audit), scope.spawn(replay));
             Handle::current().block_on(feed)?;
@@ -200,6 +204,11 @@ pub async fn read_back(
         eprintln!("audit: {finding}");
     }
     findings.violations.include(&report.violations);
+    let held = report.held_back.rejections - held_before;
+    if let count @ 1.. = held_back::unexplained(held, workload, record) {
+        eprintln!("audit: {count} sound transactions were rejected, and no wallet had a promise");
+        findings.violations.replica_disagreements += count;
+    }
     let (blocks, seconds) = (last + 1 - first, began.elapsed().as_secs_f64());
     eprintln!("audited {blocks} blocks in {seconds:.1} s");
     Ok(findings)

@@ -30,9 +30,26 @@ fn header_of(answer: &Answer) -> Option<&SignedHeader> {
     }
 }
 
+/// A client refuses a call itself, with this text, if its link has too many.
+const LINK_IS_FULL: &str = "too many calls are in flight on this link";
+
+fn is_a_gateways_pause(refusal: &Refusal) -> bool {
+    matches!(refusal.cause(), Cause::PoolFull | Cause::Overloaded)
+        && !refusal.is_queued
+        && refusal.message != LINK_IS_FULL
+}
+
+fn is_a_promise(reply: &Reply) -> bool {
+    match reply {
+        Ok(response) => matches!(response.answer, Answer::Outcome(Outcome::Accepted { .. })),
+        Err(refusal) => refusal.is_queued,
+    }
+}
+
 impl Shard<'_> {
     pub fn deliver(&mut self, asker: Asker, body: ReplyBody) {
         let reply = body.into_response();
+        self.evidence.promises += u64::from(is_a_promise(&reply));
         let sound = reply
             .as_ref()
             .is_ok_and(|response| self.check(&asker, response));
@@ -128,13 +145,9 @@ impl Shard<'_> {
             .max(*seen);
     }
 
-    /// The refusal of an attempt holds up its payments, and any other all of a phone's.
-    fn note_pause(&self, device: &Device, attempt: Option<usize>, refusal: &Refusal) {
-        if refusal.is_queued || !matches!(refusal.cause(), Cause::PoolFull | Cause::Overloaded) {
-            return;
-        }
-        let payments = attempt.map_or(&device.open[..], |it| &self.evidence.built[it].pays);
-        for &payment in payments {
+    /// A call about `attempt` was refused, which excuses only that attempt's payments.
+    fn note_pause(&self, attempt: usize, refusal: &Refusal) {
+        for &payment in &self.evidence.built[attempt].pays {
             let mut row = self.world.row(payment);
             if row.expired.or(row.receipt).or(row.failed).is_none() {
                 row.pause = Some((self.now, self.now.saturating_add(refusal.retry_after_ms)));
@@ -166,7 +179,9 @@ impl Shard<'_> {
                 if attempt.is_some_and(|attempt| device.ignores(asked.call, attempt, refusal)) {
                     return;
                 }
-                self.note_pause(device, attempt, refusal);
+                if let Some(attempt) = attempt.filter(|_| is_a_gateways_pause(refusal)) {
+                    self.note_pause(attempt, refusal);
+                }
             }
             Ok(Response { answer, .. }) => {
                 let expired = matches!(
@@ -199,4 +214,19 @@ impl Shard<'_> {
             self.count_bad_answer(&setback);
         }
     }
+}
+
+#[test]
+fn a_clients_own_refusal_is_no_pause() {
+    use std::time::Duration;
+
+    use tally_client::{Patience, machine::Machine};
+
+    let (now, tip) = (Duration::from_secs(1), tally_api::Call::TIP.at_least(0));
+    let mut client = Machine::back_end(now, 1, Patience::BACK_END, false, rand::make_rng());
+    let mut sends = std::iter::repeat_with(|| client.send_to(now, 0, tip.clone().into()));
+    let own = sends.find_map(Result::err).unwrap();
+    assert_eq!(own.cause(), Cause::Overloaded);
+    assert!(!is_a_gateways_pause(&own));
+    assert!(is_a_gateways_pause(&Refusal::new(own.cause(), "busy")));
 }
