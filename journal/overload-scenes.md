@@ -6,6 +6,28 @@
 **Old wallets are today's wallet behind a mask.** The simulation strips `is_void` from their calls and `pool_is_full` from their answers, and their client has 0.6.0's timing.
 They lack 0.6.0's questions after a refusal as `OVERLOADED`. `lab/other-wallets` plays the real ones.
 
+## Where it stands
+
+With the gate and reservations, deadlines of 8 s, seed 0 and a scale of 25. One run each. **Most of the table has not been played**, since a row takes minutes of a core.
+The first five rows are of a slightly earlier gate, and judged calm by the p99 of a hundred taps.
+
+| Stage | Cold | Offered | Limit | Paid | Calm after | Verdict |
+|---|---|---|---|---|---|---|
+| The pool | 0.1 | 4 times, new or old wallets | 950 | 102% | 7 s | Met |
+| Replicas' cores | 0.1 | 4 times | 1,320 | 114% | 16 s | Missed by 3 s |
+| Gateways' cores | 0.1 | 4 times | 2,130 | 74% | Never | Missed |
+| | 0.1 | 4 times, old wallets | 1,936 | 46% | 8 s | Missed |
+| | 0.8 | 10 times | 900, given | 104% | Never | Missed |
+| | 0.8 | 2 times, at a scale of 10 | 996 | 120% | Never | Missed |
+| | 0.8 | 4 times | 823 | 113% | Never | Missed |
+| | 0.8 | 10 times | 823 | 58% | 10 s | Missed |
+| | 0.8 | 4 times, old wallets | 905 | 31% | Never | Missed |
+| Gateways' packets | 0.8 | 4 and 10 times | 655 | 132%; 133% | Never | Missed |
+| | 0.8 | 4 times, old wallets | 541 | 152% | Never | Missed |
+
+"Never" means that some tap in the last 5 s took over a second. Where we looked, the median was calm at once, and the gateways stayed 90% busy refusing the reads of expired payers.
+Between the two rows at ten times, phones began to keep listening to a silent gateway after a refusal, and the gate changed. We did not find which of those cost the share.
+
 ## Why replicas that are short of cores collapsed
 
 Three replicas of a twentieth of a core judge 3,570 transactions a second, and their limit was 1,320 taps. Twice that was offered.
