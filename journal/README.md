@@ -152,6 +152,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [One gate at the door](gate.md)
 - [Keepers: the gateway's half of reservations](keepers.md)
 - [The table of overload, and its two riddles](overload-scenes.md)
+- [Feeds that moved in herds](feeds-that-stay.md)
 
 ## The pool
 
@@ -227,6 +228,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [History in object storage](object-store.md)
 - [Backups that restore the real chain](true-backups.md)
 - [What binds `bench-ledger`, again](ledger-limit-again.md)
+- [Late claims with nothing cached](cold-claims.md)
 
 ## Operating, measuring and testing
 

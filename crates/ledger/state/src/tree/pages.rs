@@ -88,7 +88,6 @@ impl<L: Leaf> Tree<L> {
             source,
         };
         let root = writer.page(&self.root.node, &self.root.hash, search)?;
-        let root = writer.place(root)?;
         files.push(out.finish(PAGES_EXTENSION)?);
         Ok(SavedPages { root, files })
     }
@@ -155,24 +154,16 @@ struct PageWriter<'a> {
     source: Source<'a>,
 }
 
-/// A page of forks waits here until its siblings' subtrees are written too. The sixteen then lie
-/// together, so the page cache holds the top of a tree in a fifth of the memory.
-struct Unplaced {
-    pointer: Pointer,
-    forks: Option<Vec<u8>>,
-}
-
 impl PageWriter<'_> {
-    /// Writes all that is below the node's page.
+    /// Children are written before their parent, so the last pages of a path lie close together.
     fn page<L: Leaf>(
         &mut self,
         node: &Node<L>,
         hash: &Hash,
         search: Search<L>,
-    ) -> Result<Unplaced, StorageError> {
+    ) -> Result<Pointer, StorageError> {
         let opened = self.opened(node, hash, search)?;
         let node = opened.as_ref().unwrap_or(node);
-        let mut forks = None;
         let page = match node {
             Node::Stored(page, _) => *page,
             Node::Empty => unreachable!("an empty tree has no pages"),
@@ -183,41 +174,16 @@ impl PageWriter<'_> {
                 pack.open().leaves().for_each(|leaf| leaf.encode(out))
             })?,
             Node::Fork(fork) => {
-                forks = Some(self.fork_page(fork, search)?);
-                PageRef::NONE
+                let mut nodes = Vec::with_capacity(size_of::<Pointer>() << FORK_LEVELS_PER_PAGE);
+                self.list_fork(fork, search, &mut nodes)?;
+                self.append(FORK_PAGE, |out| out.extend(nodes))?
             }
         };
-        let pointer = Pointer {
+        Ok(Pointer {
             hash: *hash,
             newest: node.newest(),
             page,
-        };
-        Ok(Unplaced { pointer, forks })
-    }
-
-    fn fork_page<L: Leaf>(
-        &mut self,
-        fork: &Fork<L>,
-        search: Search<L>,
-    ) -> Result<Vec<u8>, StorageError> {
-        let mut nodes = Vec::with_capacity(2 << FORK_LEVELS_PER_PAGE);
-        self.list_fork(fork, search, &mut nodes)?;
-        let mut body = Vec::with_capacity(size_of::<Pointer>() << FORK_LEVELS_PER_PAGE);
-        for (kind, child) in nodes {
-            body.push(kind);
-            if let Some(child) = child {
-                (self.place(child)?.serialize(&mut body)).expect("a Vec takes any bytes");
-            }
-        }
-        Ok(body)
-    }
-
-    fn place(&mut self, unplaced: Unplaced) -> Result<Pointer, StorageError> {
-        let Unplaced { mut pointer, forks } = unplaced;
-        if let Some(forks) = forks {
-            pointer.page = self.append(FORK_PAGE, |out| out.extend(forks))?;
-        }
-        Ok(pointer)
+        })
     }
 
     /// The node as one that makes a single page, unless it is one already or stays where it is.
@@ -243,17 +209,20 @@ impl PageWriter<'_> {
         &mut self,
         fork: &Fork<L>,
         search: Search<L>,
-        out: &mut Vec<(u8, Option<Unplaced>)>,
+        out: &mut Vec<u8>,
     ) -> Result<(), StorageError> {
-        out.push((FORK, None));
+        out.push(FORK);
         for ((node, hash), search) in fork.nodes.iter().zip(&fork.hashes).zip(search.halves()) {
             let opened = self.opened(node, hash, search)?;
             match opened.as_ref().unwrap_or(node) {
-                Node::Empty => out.push((EMPTY, None)),
+                Node::Empty => out.push(EMPTY),
                 Node::Fork(fork) if !search.depth.is_multiple_of(FORK_LEVELS_PER_PAGE) => {
                     self.list_fork(fork, search, out)?;
                 }
-                node => out.push((ELSEWHERE, Some(self.page(node, hash, search)?))),
+                node => {
+                    let pointer = self.page(node, hash, search)?;
+                    ((ELSEWHERE, pointer).serialize(out)).expect("a Vec takes any bytes");
+                }
             }
         }
         Ok(())
