@@ -14,7 +14,7 @@ A phone cannot tell four silences apart: a dead gateway, a lost packet, a networ
 | A class in the clear | New payment, question, or background. A payment that was refused, or has met silence, says background | The gate cannot remember what it turned away unopened |
 | Long pauses | Kind 6 is a refusal of up to 30 s. The call leaves the client, so no probe, copy or dial is left to send | It can be forged, so after 60 s of them the phone tries a session |
 | The hush | Three further packets go out as before. After those, one every 1 to 4 s | A wallet must learn its outcome within 5 s of an outage's end |
-| Dials | The second after 1 to 2 s, and then four times as long each time. None within a gateway's pause | The second is for blocked UDP on the day that a gateway is dead |
+| Dials | 1 to 2 s apart, within the budget. None within a gateway's pause, and after one four times as long each time | The second is for blocked UDP on the day that a gateway is dead |
 | Trust | Only a finished handshake ends the trust in datagrams | A full gateway's kernel takes connections too, and that had made every later dial free |
 | Silence after a pause | Two further packets, and then that pause again | One is the copy for a gateway that has died meanwhile |
 
@@ -42,6 +42,8 @@ In virtual time, a region that is gone costs what it did (p99 794 ms), and so do
 ## What went wrong
 
 - **The first hush capped dials at one in 8 s.** That looked like nothing for one phone. For 126,000 it was 17,000 a second.
+- **The fourfold pauses then broke a promise.** Where UDP has just been blocked, a dial is the only way. With both gateways killed for 15 s, 11.7% of such phones' taps went unpaid, and none on 0.6.0.
+  Those pauses now need a full gateway's word. So a phone that has heard nothing at all dials every 5 s, and **the figures above for ten times the limit are from before this**. Expect more dials there.
 - **It hushed phones that were on sessions.** Three tests of hung balancers failed, since a redial is charged as a retry. It now holds only while datagrams are trusted.
 - **A kernel's accept counted as a sign of life.** The call then withdrew its copy from the live gateway, and the hush held back the next. With UDP newly blocked and a gateway dead, a read took over 6 s.
 - **A copy that found no gateway used up a turn.** One phone was silent for 5.6 s. Only what is sent counts now.

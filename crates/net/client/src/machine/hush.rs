@@ -15,7 +15,8 @@ use super::budget::Extra;
 const QUICK_EXTRAS: u32 = 3;
 /// With a round trip, a wallet still learns its outcome within 5 s of an outage's end.
 const LONGEST_PAUSE: Duration = RETRY_PAUSE.saturating_mul(2);
-/// Dials only find out whether the network blocks datagrams, so their pauses grow fourfold, up to this.
+/// Dials' pauses grow fourfold up to this, once a full gateway has shown that datagrams pass. Until then a
+/// dial may be the phone's only way, and the budget alone slows it.
 const LONGEST_DIAL_PAUSE: Duration = STALL.saturating_mul(32);
 /// A wallet adds a pause of its own to a gateway's, and asks again within this.
 const RETURNS_WITHIN: Duration = RETRY_PAUSE.saturating_mul(3);
@@ -66,8 +67,9 @@ impl Hush {
             Extra::Dial => {
                 let doublings = 2 * self.dials.sent + 1;
                 self.dials.sent += 1;
-                self.dials.next_at =
-                    now + backoff(STALL, LONGEST_DIAL_PAUSE, doublings, rng.random());
+                let was_full = !self.told.is_zero() && now < self.full_until + LONGEST_DIAL_PAUSE;
+                let longest = if was_full { LONGEST_DIAL_PAUSE } else { STALL };
+                self.dials.next_at = now + backoff(STALL, longest, doublings, rng.random());
             }
         }
     }

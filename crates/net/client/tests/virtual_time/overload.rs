@@ -279,6 +279,16 @@ fn a_phone_that_hears_nothing_sends_under_half_of_what_it_did_but_never_gives_up
         let cost = |it: &Scene| it.datagrams.len() + 3 * it.dials.len();
         assert!(2 * cost(&today) < cost(&released), "seed {seed}");
         assert!(today.datagrams[1].0 < ROUND_TRIP + ms(60));
+        // Its network may block datagrams, so a handshake is always waiting. Each does for about 9 s.
+        assert!(
+            today
+                .dials
+                .array_windows()
+                .all(|[a, b]| *b - *a < seconds(10)),
+            "{:?}",
+            today.dials
+        );
+        assert!(today.dials.last() > Some(&seconds(50)), "{:?}", today.dials);
         for [before, after] in today.datagrams.array_windows() {
             assert!(
                 after.0 - before.0 < ms(4600),
