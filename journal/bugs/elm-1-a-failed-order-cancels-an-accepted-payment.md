@@ -4,7 +4,7 @@
 
 **Cause.** Whatever moved nothing and came after the grant could pass a reservation. That was meant for a cancel, but a wallet also voids the key of every order that fails. The simulation's oracle made the same mistake.
 
-**Fix.** The wallet says in `is_cancel` whether its user asked, and the gateway holds back the rest. For a wallet that does not say, it holds back what has over half an hour to live.
+**Fix.** The wallet says in `is_cancel` whether its user asked (the withdrawal of a request does not count: elm-3), and the gateway holds back the rest. For a wallet that does not say, it holds back what has over half an hour to live.
 
 **What is left.** A cancel of any key passes, even if the accepted payment is for another. A wallet of 0.6.0 that races its own failed attempt with no void, as for a key that was kept local, looks like a change of keys.
 

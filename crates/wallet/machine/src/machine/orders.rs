@@ -11,7 +11,7 @@ use super::{
     CallId, Exposure, Limit, List, OpenOrder, Precondition, chain::Serial, expiry::VoidTime,
     lists::Lists,
 };
-use crate::{Action, Failure, Key, Order, Subject, Time};
+use crate::{Action, Failure, Key, Order, PaymentRequest, Subject, Time};
 
 /// The places before this one are for the voids that go first.
 const AFTER_THE_FRONT: u64 = 1 << 63;
@@ -151,10 +151,12 @@ impl Pending {
         self.limit.ends_in_a_void() || self.limit == Limit::Withdrawn
     }
 
-    /// Whether the user has stopped it. A key that failed by itself is voided unasked.
+    /// Whether the user has stopped it. A key that failed by itself is voided unasked, and the withdrawal of a
+    /// request stops no payment of this account.
     pub fn is_called_off(&self) -> bool {
-        matches!(self.limit, Limit::Cancelled | Limit::Withdrawn)
-            || self.stage == Stage::Doomed(Failure::Cancelled)
+        let is_stopped = matches!(self.limit, Limit::Cancelled | Limit::Withdrawn)
+            || self.stage == Stage::Doomed(Failure::Cancelled);
+        is_stopped && !PaymentRequest::is_withdrawal_key(&self.order.key)
     }
 
     fn to_open(&self) -> OpenOrder {
