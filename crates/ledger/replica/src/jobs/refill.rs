@@ -18,14 +18,19 @@ const IDS_PER_CALL: usize = 1024;
 pub async fn run(jobs: Jobs, links: Links) -> Result<()> {
     let gauge = metrics::gauge(
         "jobs_lacking",
-        "Reserved jobs that are not on this replica's disk",
+        "Reserved jobs that are not on this replica's disk, or -1 until it can tell",
     );
+    gauge.set(-1);
+    let mut was_serving = false;
     for turn in 0_usize.. {
         sleep(READING_LIFE / 2).await;
+        let is_serving = jobs.driver.serving_tip().is_ok();
         let Ok(lacking) = jobs.with_store(0, JobStore::lacking).await else {
             continue;
         };
-        gauge.set(lacking.len() as i64);
+        // A job counts only at the second look, and an old tip shows none.
+        let can_tell = std::mem::replace(&mut was_serving, is_serving) && is_serving;
+        gauge.set(if can_tell { lacking.len() as i64 } else { -1 });
         let peers = Vec::from_iter(links.peers().iter());
         if let Some(place) = turn.checked_rem(peers.len())
             && let Err(error) = fetch(&jobs, &links, peers[place], &lacking).await

@@ -46,7 +46,7 @@ enum Task {
 /// The way to the thread.
 #[derive(Clone)]
 pub struct Jobs {
-    driver: Arc<Driver>,
+    pub(super) driver: Arc<Driver>,
     tasks: mpsc::Sender<(Task, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
 }
