@@ -44,3 +44,55 @@ The model that had found the gap read that change, and found it within what was 
 - The client's two lost replies have other numbers, since fewer datagrams are sent. The assertions are the same.
 - The independent client now rotates on a new network of either release.
 - The simulation's seeds and its oracle are unchanged. Everything else in these folders only adds tests or fields.
+
+## Reservations, the gate and open blocks
+
+Another model that wrote none of it read every test and checker that changed or went after 9c9b04e0, and then the answers to its findings. It built nothing, so each verdict is from reading, and a test is said to pass or fail on its author's word.
+It matched the deleted tests of standbys, rivals and absences to their successors by name, and read the successors. It read the tests' model worlds less closely.
+
+### The audit's excuse for a pause
+
+The audit had not changed. A full-size run counted 129 outcomes late by the clock, and none with the excuses.
+
+- **The excuse was within what is allowed.** Blocks came in every second, so no outage excused any. Wallets were refused 32,000 times in seconds 110 to 113, which is an overload, though a short one.
+- **It hid a regression.** The run's one expired payment was told after 53 ms, so all 129 had committed, and their wallets then sat out a pause. A wallet used to ask meanwhile, and knew within 4 s. The test of that was turned around, to say that it learns as the pause ends.
+  The likely way there is a first gateway that falls silent while a copy is refused. A phone now goes on listening to that gateway. [Another way](bugs/fir-3-flood-of-resends-keeps-receipts-from-payers.md) is still open.
+- **It was wider than it had to be.** A refusal of any call, such as a mailbox read, excused all of a phone's open payments. So did a refusal that the client had made itself. Now only a gateway's refusal of a call about that payment counts.
+  A refused `GetAccount` of an expired payer therefore excuses nothing, which is stricter than the promise.
+
+### Looser
+
+| Test | Change | Now |
+|---|---|---|
+| `tally audit`, and so the benchmark's | It believes a block that rejects a sound transaction, since no block shows a reservation | The benchmark flags that in a run with no promise, fault or drop. **In any other run, nothing does** |
+| The independent check's `FIRST_WINS` | A sound rejection passed whenever another intent later took the nonce and had waited at any time. No doctored case covered it | The winner must have been sent before its sender saw the rejection, and a doctored case has a winner that never waited. **It still passes** any winner that a real wallet built, and a cancel that was wrongly held back |
+| The simulation's oracle | Any two lost disks excused a lost promise, however far apart. A broken refill would have passed every storm | Only most disks at once do. In all else the oracle is stricter than before |
+| The simulation's new count of late outcomes | It gave every tap 35 s, also below the limit | Only a tap that was given a pause gets that |
+| Gate: a flood delays no payment | Payments took a tenth of the cores, and had taken six tenths. The flood was halved | Restored, and it passes. It asks that none is refused, and no longer that each is served at once |
+| Gate: claims refuse no read or payment | The first 12 s were skipped | Restored, **and it fails**: gate-1 |
+| Gate: callers who ignore every pause | 1.5 times the limit in place of twice, and no check that the cores stay full | Restored, **and it fails**: gate-1 |
+| Lanes: a modest reader beside a flooding one | Not ported | Ported. Its second half, that the flooder gets in again once it is modest, **fails**: gate-1 |
+| The questions of 2,000 who were shed | They could cost the replicas 100 reads, and then any number | 2,100. **Still looser**, and wallets of 0.6.0 do ask |
+| After an outage, outcomes get 60% of a full gateway, and reads wait for their turn | Deleted. Outcomes now have 7% | **Not replaced.** See [what an overload leaves behind](bugs/fir-2-what-an-overload-leaves-behind-does-not-drain.md) |
+| Claims keep an eighth of the jobs, and a shed datagram's pause is at most 3 s | A twenty-first, and 30 s | They follow the documented design |
+| With no replica and no dispatcher in reach, payments wait where they are | Turned around: callers are sent away | A documented change, since gateways no longer hear each other |
+| Two tests of quotes, and one of overload | The call that waited used to hear `accepted`. Now a later call does | A little looser. `accepted` waits for a block |
+
+### Known issues whose rows or scripts went
+
+| Bug | Verdict |
+|---|---|
+| beacon-2 | Gone. Both of its cases were expected to fail, and are now one ordinary test |
+| thyme-5 | Gone with the standbys |
+| juniper-4, sorrel-2 | Each script was right in one run. The first has a test on processes, and the second only one of the rule |
+| larch-4 | **Only narrowed.** Its script was deleted because its scene no longer came about, and not because it ended well. The row is back |
+| fjord-2 | **Only narrowed.** Its script had no accepted payment. With one the 10 s remain, and a dead dispatcher or mirror now causes them too. The row is back |
+
+### As strict, or stricter
+
+- The cases of standbys, stops, rivals and absences have successors in `keeping.rs`, `reserving.rs`, `rivals.rs` and `inherited.rs`, most under harder faults: every gateway is lost with its disk. Those about journals, holds, leases and rosters went with them.
+- The tests of gateways on processes now wipe the disks too. That of a revoked gateway no longer has an outage of the replicas.
+- The ledger's random test also judges entries early, true and false ones, with deadlines inside a block. Its model is unchanged.
+- The simulation's seeds are unchanged, and its backlog has as many jobs.
+- The client's tests of pauses follow the new behaviour, with exact counts. The test of unlisted addresses became a random one.
+- The replicas' tests of outages changed only in their signatures. Tests that need a leap now restart the dispatchers too.
