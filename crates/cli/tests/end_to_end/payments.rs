@@ -144,7 +144,12 @@ async fn an_intent_past_its_deadline_never_commits_by_any_road() {
 }
 
 /// Sends the two at once through different gateways. Returns why the loser will never commit.
-async fn race(network: &Network, rivals: [SignedIntent; 2]) -> NeverReason {
+/// A gateway drops a loser if it hears of the winner in time, so race 0 puts both into the log first.
+async fn race(network: &Network, number: usize, rivals: [SignedIntent; 2]) -> NeverReason {
+    if number == 0 {
+        let both = rivals.each_ref().map(|it| network.bind(&it.intent));
+        order_directly(network, &both).await;
+    }
     let gateways = [network.gateway(0), network.gateway(1)];
     join_all(gateways.iter().map(|gateway| gateway.connected())).await;
     let send = async |i: usize| settle(&gateways[i], network.submit(&rivals[i].intent)).await;
@@ -166,10 +171,13 @@ async fn race(network: &Network, rivals: [SignedIntent; 2]) -> NeverReason {
 async fn of_two_transactions_racing_for_an_account_exactly_one_commits() {
     let network = Network::start().await;
     let (payee, tip) = (network.account(), network.tip().await);
-    let one_race = async |_| {
+    let one_race = async |number| {
         let payer = network.account();
         let rivals = [1, 2].map(|amount| payer.payment(&tip, &payee, amount));
-        assert_eq!(race(&network, rivals).await, NeverReason::NonceTaken);
+        assert_eq!(
+            race(&network, number, rivals).await,
+            NeverReason::NonceTaken
+        );
     };
     join_all((0..RACES).map(one_race)).await;
     let audit = network.tally(&["audit", "--json"]).await.json();
@@ -181,7 +189,7 @@ async fn of_two_transactions_racing_for_an_account_exactly_one_commits() {
 #[tokio::test]
 async fn of_two_transactions_racing_for_a_note_exactly_one_commits() {
     let network = Network::start().await;
-    let one_race = async |_| {
+    let one_race = async |number| {
         let (mut sender, recipient) = (network.account(), network.account());
         let reclaim = Some(Reclaim {
             sender: sender.id(),
@@ -196,7 +204,7 @@ async fn of_two_transactions_racing_for_a_note_exactly_one_commits() {
         let reclaim = sender.sign(network.consuming(&sender, &[&paid]).await);
         let nullifier = claim.intent.nullifiers().next().unwrap();
         assert_eq!(
-            race(&network, [claim, reclaim]).await,
+            race(&network, number, [claim, reclaim]).await,
             NeverReason::NoteSpent(nullifier)
         );
     };

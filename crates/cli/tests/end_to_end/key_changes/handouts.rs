@@ -1,6 +1,6 @@
 //! What a node's folder holds besides its certificate, when the operator copies it over the running one.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use tally_api::pb::authority_server::AuthorityServer;
 use tally_node::{InternalServer, NodeFolder, Peer, Role};
@@ -99,7 +99,6 @@ async fn nodes_whose_only_dispatcher_is_revoked_start_again_from_the_folders_of_
     let (older, gateway) = (copy_of_operator(network.dir()), Peer::gateway(0));
     let in_older = older.path().join("gateway-0");
     copy_folder(&network.folder_path(gateway), &in_older);
-    fs::remove_dir_all(in_older.join("data")).unwrap();
     (credential(network.dir(), &issue("dispatcher")).await).success();
     network.start(Peer::dispatcher(1)).unwrap();
     (credential(network.dir(), "revoke dispatcher-0").await).success();

@@ -85,7 +85,12 @@ async fn a_stream_through_any_replica_keeps_its_order_and_ends_when_the_leader_c
     for through in ALL {
         let mut offer = Offer::open(&replicas, through).await;
         let first = offer.until(|_| true).await.unwrap();
-        assert!(first.credit_bytes > 0 && (first.stored, first.leader) == (0, leader.index));
+        assert_eq!((first.stored, first.leader), (0, leader.index));
+        // A stream that opens while closes wait for proofs has no credit until the next close.
+        if first.credit_bytes == 0 {
+            let credited = offer.until(|grant| grant.credit_bytes > 0).await.unwrap();
+            assert_eq!((credited.stored, credited.leader), (0, leader.index));
+        }
         let (intents, tip) = (chain(&replicas, 50), replicas.tip().await);
         for one in intents.chunks(1) {
             offer.send(vec![replicas.batch(&tip, one)], 0);
