@@ -279,6 +279,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Why the bulk cost three times as much on a fleet](bulk-on-a-fleet.md)
 - [The stairs at full size, with one gate and with reservations](stairs-with-a-gate.md)
 - [The ledger as lines of JSON](export.md)
+- [Testing the gate, the wallets' silence and open blocks](testing-the-gate.md)
+- [Tests changed after a trial of CI for 0.7](changed-tests-0.7-ci.md)
+- [The country's evening, with one gate and with reservations](country-with-a-gate.md)
 
 ## Bugs
 

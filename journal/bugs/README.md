@@ -240,6 +240,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - dune-1: [After a second loss of blocks, a pair disagrees on which statement rows are void](dune-1-after-a-second-loss-a-pair-disagrees-on-which-statement-rows-are-void.md)
 - dune-2: [`join` on an unfinished file succeeded for another account](dune-2-join-on-an-unfinished-file-succeeds-for-another-account.md)
 - dune-3: [The lost cursor of a stopped webhook blocks every closing, and nothing names it](dune-3-lost-cursor-of-a-stopped-webhook-blocks-every-closing.md)
+- elm-1: [An order that failed on one device cancelled another's accepted payment](elm-1-a-failed-order-cancels-an-accepted-payment.md)
+- elm-2: [The upgrade from 0.6.0 stopped at an old gateway's alarm](elm-2-upgrade-stops-at-an-old-gateways-alarm.md)
 - ember-1: [Adopt-store leaves the old notary live, and a rollback is served](ember-1-adopt-store-leaves-the-old-notary-live-and-a-rollback-is-served.md)
 - ember-2: [Moving the store back leaves the wrong notary live](ember-2-moving-the-store-back-leaves-the-wrong-notary-live.md)
 - ember-3: [A move to another S3 server retires nothing](ember-3-move-to-another-s3-server-retires-nothing.md)
@@ -269,6 +271,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - file-1: [Version 6 of the wallet file was changed in place](file-1-version-6-changed-in-place.md)
 - finale-1: [Naming most replicas splits the chain if they have gone back to 447d41e](finale-1-named-replicas-that-went-back.md)
 - finale-2: [Removing two named replicas of 447d41e out of five stopped sound ones](finale-2-removing-named-replicas-stops-sound-ones.md)
+- fir-1: [Phones whose network blocks UDP miss the end of an outage](fir-1-phones-without-udp-miss-the-end-of-an-outage.md)
+- fir-2: [What an overload leaves behind does not drain](fir-2-what-an-overload-leaves-behind-does-not-drain.md)
+- fir-3: [A flood of resends keeps receipts from payers whose payments have committed](fir-3-flood-of-resends-keeps-receipts-from-payers.md)
 - fjord-1: [A standby's hung disk keeps `credential revoke officer-N` and `tier base` waiting without end](fjord-1-standbys-hung-disk-keeps-an-officers-revocation-waiting-for-ever.md)
 - fjord-2: [After every machine restarts, one gateway that stays down delays all receipts by 10 s (in part)](fjord-2-one-dead-gateway-delays-receipts-10-s-after-a-power-cut.md)
 - fjord-3: [A read that takes about 5 s to cross a slow link is refused every time](fjord-3-read-that-takes-5-s-on-a-slow-link-is-always-refused.md)
