@@ -323,12 +323,17 @@ impl World {
         if let Some(it) = reply.as_mut().ok().filter(|_| self.setting.has_old_wallets) {
             it.pool_is_full = false;
         }
+        if let Err(refusal) = &reply {
+            self.crowd_sees_refusal(index, refusal);
+        }
         let clock = self.device_clock(index);
         (self.devices[index].wallet).handle_reply(clock, &self.setting.headers, call, reply);
     }
 
     fn ask(&mut self, index: usize, call: Option<CallId>, mut request: Request) -> Result<()> {
-        request.is_void.take_if(|_| self.setting.has_old_wallets);
+        if self.setting.has_old_wallets {
+            (request.is_void, request.is_cancel) = (None, None);
+        }
         let (it, node) = (&mut self.devices[index], Node::Device(index));
         let is_probe = request == Call::TIP.at_least(0);
         let allows_older = request.min_height < it.store.saved.progress.seen.height;

@@ -4,21 +4,33 @@
 //! is reserved when a phone hears of it, every block keeps that reservation, and in the end it has committed.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Result, bail, ensure};
 use tally_api::MAX_WAIT_MS;
 use tally_protocol::{AccountId, AccountReservations, Hash, Intent, IntentId};
 
-use crate::{network::Node, world::World};
+use crate::{
+    network::Node,
+    world::{TICK, World},
+};
 
 /// A gateway reckons a patience from its own tip, which may be this old.
 const PATIENCE_SLACK_MS: u64 = 3000;
 
+/// A replica that has caught up asks one peer for the jobs that it lacks every half second.
+const REFILLED_WITHIN: Duration = Duration::from_secs(4);
+
+/// How long a void has to live. Where no wallet speaks for it, only that tells it from a change of keys.
+pub const VOID_MS: u64 = 3_600_000;
+
 struct Built {
     intent: Intent,
+    /// It is no void that a wallet has made by itself.
+    is_asked_for: bool,
     first_call: Option<FirstCall>,
     /// The chain's when a gateway was last sent it.
     last_height: Option<u64>,
@@ -31,8 +43,8 @@ struct Built {
 #[derive(Clone, Copy)]
 struct FirstCall {
     patience_ends_ms: u64,
-    /// How many disks had been lost by then.
-    losses: usize,
+    /// How often most disks had been lost at once by then.
+    disasters: usize,
 }
 
 #[derive(Default)]
@@ -46,8 +58,11 @@ pub struct Promised {
     accepted: BTreeSet<usize>,
     reserved: HashMap<AccountId, Vec<usize>>,
     replicas: usize,
-    /// The replicas that were wiped or rolled back, in order.
-    lost_disks: Vec<usize>,
+    /// The replicas that were wiped or rolled back, with the time that each has had to fetch its jobs again.
+    lost_disks: BTreeMap<usize, Duration>,
+    disasters: usize,
+    /// The devices whose users have cancelled an order.
+    pub cancellers: BTreeSet<usize>,
     pub height: u64,
     pub clock_ms: u64,
     /// How many have committed after they were accepted.
@@ -62,11 +77,12 @@ impl Promised {
         }
     }
 
-    pub fn built(&mut self, intent: &Intent) {
+    pub fn built(&mut self, intent: &Intent, is_asked_for: bool) {
         self.by_id.insert(intent.id(), self.built.len());
         (self.by_new_state).insert(intent.new_commitment(), self.built.len());
         self.built.push(Built {
             intent: intent.clone(),
+            is_asked_for,
             first_call: None,
             last_height: None,
             grants: Vec::new(),
@@ -83,13 +99,14 @@ impl Promised {
             self.built[place].last_height = Some(self.height);
             self.built[place].first_call.get_or_insert(FirstCall {
                 patience_ends_ms: self.clock_ms + u64::from(patience_ms),
-                losses: self.lost_disks.len(),
+                disasters: self.disasters,
             });
         }
     }
 
     pub fn disk_was_lost(&mut self, replica: usize) {
-        self.lost_disks.push(replica);
+        self.lost_disks.insert(replica, Duration::ZERO);
+        self.disasters += usize::from(2 * self.lost_disks.len() > self.replicas);
     }
 
     /// A gateway has said so under the block at `height`.
@@ -177,21 +194,20 @@ impl Promised {
     }
 
     /// Its deadline came first, or a cancel that was sent after the grant, or the ledger barred it. Or most
-    /// replicas have lost their disks since it came, which only the simulation's own log outlives.
+    /// replicas have been without their disks at once since it came, which only the simulation's own log outlives.
     fn is_excused(&self, place: usize) -> bool {
         let (own, winner) = (&self.built[place], self.winner(place));
         let is_cancel = |(rival, _): (usize, u64)| {
             let rival = &self.built[rival];
             let is_later = |(granted_at, _): &(u64, _)| rival.last_height >= Some(*granted_at);
-            rival.intent.may_pass_reservation() && own.grants.first().is_some_and(is_later)
+            rival.is_asked_for
+                && rival.intent.may_pass_reservation()
+                && own.grants.first().is_some_and(is_later)
         };
         let decided = (self.committed).get(&(own.intent.account(), own.intent.nonce()));
         let is_late = own.intent.deadline() <= decided.map_or(self.clock_ms, |(_, at)| *at);
         let has_committed = decided.is_some() && winner.is_none();
-        let losses = own
-            .first_call
-            .map_or(&[][..], |it| &self.lost_disks[it.losses..]);
-        let is_lost = 2 * BTreeSet::from_iter(losses).len() > self.replicas;
+        let is_lost = (own.first_call).is_some_and(|it| it.disasters < self.disasters);
         !has_committed && (is_late || own.was_barred || is_lost || winner.is_some_and(is_cancel))
     }
 
@@ -228,6 +244,19 @@ impl Promised {
 }
 
 impl World {
+    /// Once in each tick. A lost disk stops counting once its replica could have refilled it, whether or not it has.
+    pub fn forget_lost_disks(&mut self) {
+        let (promised, nodes) = (&mut self.oracle.promised, 0..self.replicas.len());
+        let height = promised.height;
+        promised.lost_disks.retain(|&index, time| {
+            let reaches = |it| self.net.connects(Node::Replica(index), Node::Replica(it));
+            let can_refill =
+                self.replicas[index].height() + 2 >= height && nodes.clone().all(reaches);
+            *time += TICK * u32::from(can_refill);
+            *time < REFILLED_WITHIN
+        });
+    }
+
     /// Call it when gateways have had time to adopt. One whose deadline is near may have been dropped.
     pub fn check_promises_are_run(&self) -> Result<()> {
         let up = (0..self.gateways.len()).filter(|it| {
