@@ -28,8 +28,8 @@ ACTS = {
     "claims": ["watch"],
     "proves-a-claim": [PROVES + " --on-device claim"],
     "overdraws": ["pay {to} 999999 --key=b"],
-    "cancels-it": ["cancel a"],
-    "cancels-another": ["cancel b"],
+    "withdraws-a-request": ["request 5 --id=r", "withdraw-request r"],
+    "cancels-another": ["--give-up=8 pay {to} 1 --key=b --no-wait", "cancel b"],
     "pays-the-same-key": ["pay {payee} 7 --key=a"],
 }
 

@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import sys
-import time
 from asyncio import sleep
 
 from harness.network import Network
@@ -122,12 +121,15 @@ async def controls(net: Network, phones: Phones) -> None:
         await run(net.operate, "control freeze", account)
     await run(net.operate, "credential revoke", "gateway-0")
     say("revoked")
+    phones.names.remove("gateway-0")
     await sleep(15)
     wipe(net, "gateway-1")
     net.start()
     await sleep(15)
     for account in frozen:
         await run(net.operate, "control unfreeze", account)
+    say("thawed", [it[:8] for it in frozen])
+    net.kill("gateway-0")
 
 
 async def rulebook(net: Network, _: Phones) -> None:
@@ -197,7 +199,7 @@ async def upgrade_wipe(net: Network, phones: Phones) -> None:
 async def case(net: Network) -> None:
     name = sys.argv[1]
     net.program = OLD if name.startswith("upgrade") else (TALLY,)
-    mirrors = [f"--mirrors=127.0.0.1"] * (name == "backup")
+    mirrors = ["--mirrors=127.0.0.1"] * (name == "backup")
     net.init(*mirrors, funded=2600, gateways=3).start(program=net.program).ready()
     await sleep(10 * name.startswith("upgrade"))
     phones = await Phones(net).begin()

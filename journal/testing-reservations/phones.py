@@ -44,7 +44,7 @@ class Phones:
         self.callers: dict[str, Caller] = {}
         self.record: list[Sent] = []
         self.tasks: list[asyncio.Task[Any]] = []
-        self.excused: set[bytes] = set()
+        self.names, self.genesis = net.all("gateway"), self.wallets[0].genesis
         self.random = random.Random(1)
 
     async def begin(self) -> "Phones":
@@ -53,10 +53,9 @@ class Phones:
         return self
 
     def gateway(self) -> str:
-        return self.random.choice(self.net.all("gateway") if not self.callers else self.names)
+        return self.random.choice(self.names)
 
     async def call(self, gateway: str, seconds: float = 4, **body: Any) -> Any:
-        self.names = getattr(self, "names", None) or self.net.all("gateway")
         caller = self.callers.get(gateway)
         if not caller or caller._session.ended():
             if caller:
@@ -76,7 +75,7 @@ class Phones:
         while True:
             reply = await self.call(self.gateway(), 1, get_header={})
             if word(reply) == "header":
-                tip = committed_header(self.wallets[0].genesis, reply.header.header)
+                tip = committed_header(self.genesis, reply.header.header)
                 self.tip = max(self.tip, tip, key=lambda it: it.height)
             await asyncio.sleep(0.3)
 
@@ -144,15 +143,19 @@ class Phones:
             await asyncio.sleep(0 if sent.end in ("committed", "never") else 1)
 
     async def judge(self) -> None:
+        self.names = [it for it in self.names if it in self.net.running]
         for start in range(0, len(self.record), 100):
             await asyncio.gather(*map(self.ending, self.record[start : start + 100]))
         accepted = [it for it in self.record if it.was_told("accepted")]
         lost = [it for it in accepted if it.end != "committed"]
-        lost = [it for it in lost if it.made.intent.account not in self.excused]
+        won = {it.made.intent.account for it in self.record if it.end == "committed"}
+        say("lost", Counter((it.kind, it.made.intent.account in won) for it in lost))
         ends = ("committed", "never")
         wrong = [it for it in self.record if any(it.was_told(e) and it.end != e for e in ends)]
-        for it in (lost + wrong)[:: max(1, len(lost) // 10)]:
-            say("BAD", it.kind, it.made.intent.nonce, round(it.at - BEGAN, 1), it.heard, it.end)
+        bad = sorted(lost + wrong, key=lambda it: it.kind == "race")
+        for it in bad[:5] + bad[5 :: max(1, len(bad) // 8)]:
+            name = it.made.intent.account.hex()[:8], it.made.intent.nonce
+            say("BAD", it.kind, name, round(it.at - BEGAN, 1), it.heard, it.end)
         say("by 10 s", sorted(Counter(int(it.heard[-1][0]) // 10 for it in accepted).items()))
         alarms = {it: self.net.status(it).get("alarm") for it in self.net.running}
         say("alarms", {node: alarm for node, alarm in alarms.items() if alarm})
@@ -168,7 +171,7 @@ def main(case: Callable[[Network], Awaitable[None]]) -> None:
     async def whole() -> None:
         net = Network(Path(tempfile.mkdtemp()))
         try:
-            async with net.cleanup, asyncio.timeout(420):
+            async with net.cleanup, asyncio.timeout(600):
                 await case(net)
         finally:
             if keep := os.environ.get("LOGS"):
