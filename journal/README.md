@@ -282,6 +282,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Testing the gate, the wallets' silence and open blocks](testing-the-gate.md)
 - [Tests changed after a trial of CI for 0.7](changed-tests-0.7-ci.md)
 - [The country's evening, with one gate and with reservations](country-with-a-gate.md)
+- [Trying to lose an accepted payment](testing-reservations.md)
 
 ## Bugs
 

@@ -242,6 +242,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - dune-3: [The lost cursor of a stopped webhook blocks every closing, and nothing names it](dune-3-lost-cursor-of-a-stopped-webhook-blocks-every-closing.md)
 - elm-1: [An order that failed on one device cancelled another's accepted payment](elm-1-a-failed-order-cancels-an-accepted-payment.md)
 - elm-2: [The upgrade from 0.6.0 stopped at an old gateway's alarm](elm-2-upgrade-stops-at-an-old-gateways-alarm.md)
+- elm-3: [A withdrawal, or the cancel of another order, ended an accepted payment](elm-3-withdrawal-or-another-cancel-ends-an-accepted-payment.md)
+- elm-4: [An emptied replica said that it lacked no job](elm-4-an-emptied-replica-says-that-it-lacks-no-job.md)
 - ember-1: [Adopt-store leaves the old notary live, and a rollback is served](ember-1-adopt-store-leaves-the-old-notary-live-and-a-rollback-is-served.md)
 - ember-2: [Moving the store back leaves the wrong notary live](ember-2-moving-the-store-back-leaves-the-wrong-notary-live.md)
 - ember-3: [A move to another S3 server retires nothing](ember-3-move-to-another-s3-server-retires-nothing.md)
