@@ -12,10 +12,10 @@ read, and run again to tell a wrong test or a bug from the load. No limit, timin
 ## Failed, and left as they are
 
 Each of these passed in every repeat: two or more of the trial's own binary, and three of the code that followed it.
-The load is the likely cause, but the repeats do not prove it.
+They also passed in a second trial, with all 166 timed tests. The load is the likely cause, but the repeats do not prove it.
 
 | Test | What the trial showed |
 |---|---|
-| Four of `bench::` | They ran side by side. The one that printed its report was invalid by its own measure, with up to 96% of taps begun late. In two, a payment failed unpaid after 27 to 29 s. The fourth's audit found a violation, of a kind that the log does not name. |
+| Four of `bench::` | They ran side by side. The one that printed its report was invalid by its own measure, with up to 96% of taps begun late. In two, a payment failed unpaid. The fourth's audit found a violation, of a kind that the log does not name. |
 | `accepted_payments_outlive_the_loss_of_every_gateway_and_its_disk`, `new_tiers_wait_for_the_accepted_payments_that_they_would_refuse` | In the setup, a payment got its receipt without hearing "accepted" first, as it may while a gateway cannot promise. |
 | `timed_a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers` | A prover missed its 15 s in a run of 94 s. The repeats took 11 to 15 s in all. |
