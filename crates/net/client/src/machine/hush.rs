@@ -79,6 +79,11 @@ impl Hush {
         (self.packets, self.dials) = Default::default();
     }
 
+    /// Its host has answered, so nothing listens there. That is no sign of an overload.
+    pub fn handle_refused_dial(&mut self) {
+        self.dials = Pace::default();
+    }
+
     pub fn is_on(&self) -> bool {
         !self.packets.next_at.is_zero()
     }
