@@ -9,7 +9,7 @@ use tally_bench::draws::{Arrivals, Purpose, Stream, stream};
 use tally_bench::workload::{Action as FaultAction, Ms, Target, Workload, ms};
 use tally_dispatch::machine::{self as dispatch, Figures, LinkId, Task};
 use tally_scaler::machine::{
-    self as scaling, Action, History, NodeId, Policy, Reading, Roster, Scaler,
+    self as scaling, Action, FleetRecord, History, NodeId, Policy, Reading, Scaler,
 };
 
 use crate::agenda::{Agenda, EPOCH, Event, time};
@@ -118,7 +118,7 @@ fn controller(workload: &Workload, policies: &Policies) -> Controller {
                 EPOCH,
                 policy,
                 history,
-                Roster::default(),
+                FleetRecord::default(),
             )))
         }
     }

@@ -13,7 +13,7 @@ pub struct Block {
 pub struct JudgedEntry {
     pub entry: Entry,
     /// Bit `i % 8` of byte `i / 8` is set if intent `i` was accepted.
-    pub accepted: Vec<u8>,
+    pub committed: Vec<u8>,
 }
 
 impl JudgedEntry {
@@ -23,11 +23,14 @@ impl JudgedEntry {
         for (index, verdict) in verdicts.into_iter().enumerate() {
             accepted[index / 8] |= u8::from(verdict) << (index % 8);
         }
-        Self { entry, accepted }
+        Self {
+            entry,
+            committed: accepted,
+        }
     }
 
     pub fn is_accepted(&self, index: usize) -> bool {
-        self.accepted
+        self.committed
             .get(index / 8)
             .is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// It always has a tip, and its blocks follow each other with no gap.
-pub(crate) struct Chain {
+pub(crate) struct ChainView {
     recent: VecDeque<(CheckedHeader, Option<Notes>)>,
     note_bytes: usize,
     /// The tip, encoded once.
@@ -47,7 +47,7 @@ pub(crate) struct Chain {
     rulebook: Option<RulebookId>,
 }
 
-impl Chain {
+impl ChainView {
     pub fn new(now: Instant, header: CheckedHeader, signed: Bytes) -> Self {
         Self {
             accounts: Accounts::default(),

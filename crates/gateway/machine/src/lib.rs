@@ -8,7 +8,6 @@
 mod accounts;
 mod backlog;
 mod block;
-mod budget;
 mod chain;
 mod feed;
 mod fitness;
@@ -21,6 +20,7 @@ mod lost_races;
 mod offers;
 mod outbox;
 mod placed;
+mod rate_limit;
 mod reads;
 mod relayed;
 mod replicas;

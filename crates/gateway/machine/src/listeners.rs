@@ -15,13 +15,13 @@ use tally_protocol::Tag;
 use crate::{
     Caller, Client,
     block::Notes,
-    budget::Budget,
-    chain::Chain,
+    chain::ChainView,
     limits::{
         BLOCKS_AHEAD, FEWEST_ASKED, LISTENERS, LISTENERS_SWEPT, NOTE_BURST, NOTE_COST,
         TICKS_TO_ASK_ALL, WATCH_LINGER,
     },
     outbox::{Asker, Outbox, Purpose},
+    rate_limit::RateLimit,
     shares::Shares,
 };
 
@@ -53,8 +53,8 @@ pub(crate) struct Listeners<C> {
     by_tag: HashMap<Tag, SmallVec<[u32; 4]>>,
     #[default(Shares::new(LISTENERS))]
     shares: Shares<Client>,
-    #[default(Budget::new(NOTE_BURST))]
-    work: Budget,
+    #[default(RateLimit::new(NOTE_BURST))]
+    work: RateLimit,
     swept_to: usize,
     asked_to: usize,
 }
@@ -65,7 +65,7 @@ impl<C: Caller> Listeners<C> {
     }
 
     /// Answers from the blocks at hand, or waits for the next, or else asks a replica.
-    pub fn serve(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>, listener: Listener<C>) {
+    pub fn serve(&mut self, chain: Option<&ChainView>, out: &mut Outbox<C>, listener: Listener<C>) {
         let (now, asker) = (out.now, &listener.asker);
         let may_wait = now < listener.until;
         if may_wait {
@@ -98,7 +98,7 @@ impl<C: Caller> Listeners<C> {
             wait_ms: 0,
         };
         // Each answer then gets it further, so it cannot go round for ever.
-        let min_height = asker.min_height.max(chain.map_or(0, Chain::height));
+        let min_height = asker.min_height.max(chain.map_or(0, ChainView::height));
         out.ask(
             asker.client,
             call.at_least(min_height),
@@ -108,7 +108,7 @@ impl<C: Caller> Listeners<C> {
 
     pub fn replica_answered(
         &mut self,
-        chain: Option<&Chain>,
+        chain: Option<&ChainView>,
         out: &mut Outbox<C>,
         mut listener: Listener<C>,
         reply: ReplyBody,
@@ -128,7 +128,7 @@ impl<C: Caller> Listeners<C> {
     }
 
     /// Wakes those for whom the tip has notes, whether it brought them or left them out.
-    pub fn match_tip(&mut self, chain: &Chain, out: &mut Outbox<C>, overflowed: &[Tag]) {
+    pub fn match_tip(&mut self, chain: &ChainView, out: &mut Outbox<C>, overflowed: &[Tag]) {
         let brought = chain.tip_notes().into_iter().flat_map(Notes::tags);
         let tags = brought.chain(overflowed.iter().copied());
         self.wake(chain, out, tags, |it| {
@@ -140,7 +140,7 @@ impl<C: Caller> Listeners<C> {
     }
 
     /// These tags have just become live. Wakes those who may have missed a note before that.
-    pub fn tags_started(&mut self, chain: &Chain, out: &mut Outbox<C>, tags: Vec<Tag>) {
+    pub fn tags_started(&mut self, chain: &ChainView, out: &mut Outbox<C>, tags: Vec<Tag>) {
         let start = chain.tip().next_position();
         self.wake(chain, out, tags.into_iter(), |it| it.from < start);
     }
@@ -148,7 +148,7 @@ impl<C: Caller> Listeners<C> {
     /// Of these tags' listeners who are owed nothing yet, `is_due` says which now are.
     fn wake(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         tags: impl Iterator<Item = Tag>,
         is_due: impl Fn(&mut Listener<C>) -> bool,
@@ -173,7 +173,7 @@ impl<C: Caller> Listeners<C> {
         }
     }
 
-    pub fn tick(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>) {
+    pub fn tick(&mut self, chain: Option<&ChainView>, out: &mut Outbox<C>) {
         self.work.forget_paid(out.now);
         if self.parked.is_empty() {
             return;

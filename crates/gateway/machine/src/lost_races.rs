@@ -15,8 +15,8 @@ use tally_api::{LostRace, pb};
 use tally_protocol::{decode, encode};
 
 use crate::{
-    Client, accounts::AccountKey, budget::Budget, chain::Chain, limits::REFUSAL_COST,
-    placed::Placed,
+    Client, accounts::AccountKey, chain::ChainView, limits::REFUSAL_COST, placed::Placed,
+    rate_limit::RateLimit,
 };
 
 /// A winner whose receipts come further apart leaves room for the slowest phone anyway.
@@ -39,13 +39,13 @@ pub(crate) struct LostRaces {
     by_account: HashMap<AccountKey, VecDeque<LostRace>>,
     /// Those that this gateway has seen itself, and not yet told the replicas.
     untold: VecDeque<pb::AccountsLostRace>,
-    budget: Budget,
+    budget: RateLimit,
 }
 
 impl LostRaces {
     /// A caller is about to be told what became of `intent`. One that committed before its account's
     /// last transaction is noted too, since only a replica or the wallet can tell.
-    pub fn note(&mut self, now: Instant, chain: &Chain, client: Client, intent: &Placed) {
+    pub fn note(&mut self, now: Instant, chain: &ChainView, client: Client, intent: &Placed) {
         let (account, nonce) = intent.slot;
         let state = chain.accounts.get(&account);
         let has_lost = state.is_some_and(|it| nonce <= it.nonce && !it.has(&intent.new_commitment));

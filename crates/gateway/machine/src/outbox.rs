@@ -8,11 +8,11 @@ use tally_pool_link::Command;
 use crate::{
     Caller, Client, Output, StreamId,
     backlog::Backlog,
-    budget::Budget,
     jobs::JobId,
     limits::{HELD_REFUSALS, POOL_FULL_COST, REFUSAL_COST, REFUSAL_HOLD},
     listeners::Listener,
     lost_races::LostRaces,
+    rate_limit::RateLimit,
     reads::{Audience, Reads, too_many_reads},
     relayed::RelayedTip,
     watches::Watches,
@@ -66,7 +66,7 @@ pub(crate) struct Outbox<C> {
     pub relayed: RelayedTip,
     pub lost_races: LostRaces,
     pub backlog: Backlog,
-    refusals: Budget,
+    refusals: RateLimit,
     held: VecDeque<(Instant, C, Refusal)>,
     last_stream: StreamId,
 }
@@ -82,7 +82,7 @@ impl<C: Caller> Outbox<C> {
             relayed: RelayedTip::default(),
             lost_races: LostRaces::default(),
             backlog: Backlog::default(),
-            refusals: Budget::default(),
+            refusals: RateLimit::default(),
             held: VecDeque::new(),
             last_stream: 0,
         }

@@ -126,7 +126,7 @@ impl Streams {
         let mut tasks = JoinSet::new();
         let last_header = LastHeader::of(folder);
         tasks.spawn(last_header.clone().run(folder.clone()));
-        tasks.spawn(tally_node::witness::task(folder)?);
+        tasks.spawn(tally_node::observer::task(folder)?);
         Ok(Self {
             last_header,
             _tasks: tasks,

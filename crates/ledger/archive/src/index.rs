@@ -199,7 +199,7 @@ pub fn build(block: &NewBlock) -> io::Result<(Bytes, Layout)> {
     let mut notes = Vec::with_capacity(header.note_count as usize);
     for (number, (judged, body)) in block.entries.iter().enumerate() {
         let accepted_from = accepted.len() as u32;
-        accepted.extend(&judged.accepted);
+        accepted.extend(&judged.committed);
         entries.push(EntryRow {
             body: *body,
             accepted: accepted_from..accepted.len() as u32,

@@ -122,7 +122,7 @@ impl Applier {
     }
 
     fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
-        // The cutter lets go of the old state, whose memory the new one needs.
+        // The slicer lets go of the old state, whose memory the new one needs.
         self.driver.interrupt_feeds();
         let restored =
             (self.checkpoints).install(&self.driver.serving, &mut self.ledger, staging)?;

@@ -322,7 +322,7 @@ impl Backfill {
         let entry = self.verifier.verify_entry_bytes(entry)?.into_inner();
         let claimed = JudgedEntry {
             entry: entry.clone(),
-            accepted: accepted.into(),
+            committed: accepted.into(),
         };
         // No header covers the spare bits, so they are not copied.
         let verdicts = (0..entry.intents().len()).map(|index| claimed.is_accepted(index));

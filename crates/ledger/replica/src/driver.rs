@@ -27,7 +27,7 @@ use crate::{
     egress::Egress,
     feed::{
         Feed,
-        cutter::{Cutter, Input},
+        slicer::{Input, Slicer},
     },
     machine::{Output, Replica, Sender, Tip},
     publish::Event,
@@ -40,7 +40,7 @@ pub struct Driver {
     #[deref(forward)]
     pub serving: Arc<Serving>,
     pub headers: Feed,
-    pub cutter: Cutter,
+    pub slicer: Slicer,
     pub stash: Stash,
     pub store: OnceLock<Arc<tally_history::Store>>,
     /// The machine bounds what is in each of these.
@@ -80,7 +80,7 @@ pub struct Work {
 impl Driver {
     pub fn new(index: u32, tip: Arc<Tip>) -> (Arc<Self>, Work) {
         let (steps, events) = (blocking::channel(), blocking::channel());
-        let (chores, (cutter, cuts)) = (mpsc::unbounded_channel(), Cutter::new());
+        let (chores, (slicer, cuts)) = (mpsc::unbounded_channel(), Slicer::new());
         let help = "From learning of a committed close to sending its block to the gateways";
         let driver = Self {
             state: Mutex::new(State {
@@ -90,7 +90,7 @@ impl Driver {
             }),
             serving: Serving::new(tip, Egress::paced()),
             headers: Feed::default(),
-            cutter,
+            slicer,
             stash: Stash::default(),
             store: OnceLock::new(),
             steps: steps.0,
@@ -162,8 +162,8 @@ impl Driver {
             Output::Apply(block) => _ = self.steps.send(Step::Apply(block)),
             Output::Attested(attested, for_feeds) => {
                 let view = &attested.block.view;
-                // First, so that the cutter has every block of which a caller can have heard here.
-                (self.cutter).tell(Input::Block(for_feeds.clone(), view.clone()));
+                // First, so that the slicer has every block of which a caller can have heard here.
+                (self.slicer).tell(Input::Block(for_feeds.clone(), view.clone()));
                 self.headers.send(&for_feeds, view);
                 let took = now - attested.block.closed.seen_at;
                 self.close_to_feed.observe(took.as_secs_f64());
@@ -173,7 +173,7 @@ impl Driver {
             Output::Permit(permit) => self.set_permit(permit),
             Output::EndFeeds => {
                 self.headers.end_streams();
-                self.cutter.tell(Input::EndStreams);
+                self.slicer.tell(Input::EndStreams);
             }
             chore => _ = self.chores.send(chore),
         }
@@ -182,7 +182,7 @@ impl Driver {
     /// Ends every stream and forgets every block, since the next will not follow the last.
     pub fn interrupt_feeds(&self) {
         self.headers.interrupt();
-        self.cutter.tell(Input::Gap);
+        self.slicer.tell(Input::Gap);
     }
 
     /// It must be [closed](Self::close_stream).

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tally_consensus::ReplicaSet;
-use tally_node::{Chain, NodeFolder, Peer, Role};
+use tally_node::{ChainLabel, NodeFolder, Peer, Role};
 use tally_timing::RETRY_PAUSE;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
@@ -22,7 +22,7 @@ pub struct Links(Arc<Shared>);
 
 struct Shared {
     folder: NodeFolder,
-    chain: Option<Chain>,
+    chain: Option<ChainLabel>,
     known: Mutex<BTreeMap<u32, Channel>>,
 }
 
@@ -33,7 +33,7 @@ pub fn members(folder: &NodeFolder) -> ReplicaSet {
 
 impl Links {
     /// Only the replicas of `chain` answer on them.
-    pub fn new(folder: &NodeFolder, chain: Chain) -> Self {
+    pub fn new(folder: &NodeFolder, chain: ChainLabel) -> Self {
         Self::naming(folder, Some(chain))
     }
 
@@ -42,7 +42,7 @@ impl Links {
         Self::naming(folder, None)
     }
 
-    fn naming(folder: &NodeFolder, chain: Option<Chain>) -> Self {
+    fn naming(folder: &NodeFolder, chain: Option<ChainLabel>) -> Self {
         Self(Arc::new(Shared {
             folder: folder.clone(),
             chain,

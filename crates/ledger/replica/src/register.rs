@@ -141,9 +141,9 @@ impl Registrar {
             return Ok(());
         }
         // A resume orders only what was confirmed before, and a forced one has no notary. The same
-        // holds for what a witness shows too late for the resume.
+        // holds for what an observer shows too late for the resume.
         let may_pass = self.restore.is_recording()
-            || (self.restore.witnessed().iter()).any(|it| it.drafted == amendment.drafted)
+            || (self.restore.observed().iter()).any(|it| it.drafted == amendment.drafted)
             || cannot_wait(&amendment, self.register().controls());
         let registrar = self.clone();
         let written = spawn_blocking(move || {
@@ -173,7 +173,7 @@ impl Registrar {
         pending().await
     }
 
-    /// The amendments that the notary or a witness holds and the ledger lacks, as after a resume
+    /// The amendments that the notary or an observer holds and the ledger lacks, as after a resume
     /// without the notary.
     pub fn lost(&self) -> Vec<SignedAmendment> {
         let mut unknown = self.unknown.lock();
@@ -182,9 +182,9 @@ impl Registrar {
         }
         // One of this chain is only on its way here.
         let chain = self.offers.driver.tip.borrow().header.restored_ms;
-        let mut witnessed = self.restore.witnessed();
-        witnessed.retain(|it| it.drafted.chain < chain && !unknown.contains(it));
-        [&unknown[..], &witnessed].concat()
+        let mut observed = self.restore.observed();
+        observed.retain(|it| it.drafted.chain < chain && !unknown.contains(it));
+        [&unknown[..], &observed].concat()
     }
 
     /// While this replica leads, it puts the restrictions of [lost](Self::lost) amendments back in
@@ -214,14 +214,14 @@ impl Registrar {
         let count = lost.len();
         if let Some(control) = notary::unenforced(&self.register(), &lost).first() {
             return Some(format!(
-                "the ledger lacks {count} of the orders that the notary or a witness holds, and \
+                "the ledger lacks {count} of the orders that the notary or an observer holds, and \
                  \"{control}\" is NOT in force: run `tally credential publish` at once"
             ));
         }
         // Only the authority can sign them again, so that they follow what the ledger has taken since.
         if count > 0 {
             return Some(format!(
-                "the ledger lacks {count} of the orders that the notary or a witness holds, and the \
+                "the ledger lacks {count} of the orders that the notary or an observer holds, and the \
                  replicas put back only revocations and other restrictions: run \
                  `tally credential publish`"
             ));

@@ -27,7 +27,7 @@ use crate::{
     chores::Chores,
     driver::Driver,
     egress::Paced,
-    feed::{cutter, service::Feeds},
+    feed::{service::Feeds, slicer},
     foreign, history,
     intake::Intake,
     jobs::{self, Jobs},
@@ -251,7 +251,7 @@ async fn start(
         new_terms,
     );
     stages.thread("cut", move || {
-        cutter::run(&work.cuts);
+        slicer::run(&work.cuts);
         Ok(())
     });
     stages.thread("publish", move || publisher.run(&work.events));
@@ -261,7 +261,7 @@ async fn start(
         stopped.store.get().inspect(|store| store.close());
         _ = stopped.steps.send(Step::Stop);
         _ = stopped.events.send(Event::Stop);
-        stopped.cutter.tell(cutter::Input::Stop);
+        stopped.slicer.tell(slicer::Input::Stop);
     });
     let (tip, synced, log) = (driver.tip.subscribe(), archive.clone(), consensus.clone());
     stages.thread("checkpoint", move || {
@@ -352,7 +352,7 @@ async fn start(
         .service(outages, &Callers::ROLES)
         .service(feeds.into_server(), service::CLIENTS)
         .service(restore.service(), restore::CALLERS)
-        .service(restore.witness_service(), restore::WITNESSES)
+        .service(restore.observer_service(), restore::OBSERVERS)
         .service(roster.service(), tally_node::roster::CALLERS)
         .calls(reads, service::READERS);
     stages.listener = None;

@@ -50,7 +50,7 @@ impl AccountRow {
 pub struct BlockSummary {
     pub header: SignedHeader,
     /// The leaves of the transaction tree.
-    pub accepted: Vec<Hash>,
+    pub committed: Vec<Hash>,
     pub rejected: Vec<(IntentId, Rejection)>,
     pub revoked: Vec<PublicKey>,
     pub leader: Option<u32>,
@@ -86,7 +86,7 @@ impl From<BlockSummary> for pb::BlockSummary {
     fn from(summary: BlockSummary) -> Self {
         Self {
             header: to_bytes(&summary.header),
-            accepted: Bytes::copy_from_slice(bytemuck::cast_slice(&summary.accepted)),
+            accepted: Bytes::copy_from_slice(bytemuck::cast_slice(&summary.committed)),
             rejected: to_bytes(&summary.rejected),
             revoked: Bytes::copy_from_slice(bytemuck::cast_slice(&summary.revoked)),
             leader: summary.leader,
@@ -120,7 +120,7 @@ impl TryFrom<pb::BlockSummary> for BlockSummary {
         let malformed = |error| DecodeError::malformed("block summary", error);
         Ok(Self {
             header: decode("header", &summary.header)?,
-            accepted: bytemuck::try_cast_slice(&summary.accepted)
+            committed: bytemuck::try_cast_slice(&summary.accepted)
                 .map_err(malformed)?
                 .to_vec(),
             rejected: decode("rejections", &summary.rejected)?,

@@ -144,7 +144,7 @@ impl CheckedReader {
             for wire in page.entries {
                 entries.push(JudgedEntry {
                     entry: Entry::decode(&network, wire.entry)?,
-                    accepted: wire.accepted.into(),
+                    committed: wire.accepted.into(),
                 });
             }
             if last_page {

@@ -12,9 +12,9 @@ const PRODUCT: &str = "tally-chain/";
 
 /// The time of the loss of blocks after which a chain began, or 0 for a network's first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
-pub struct Chain(pub u64);
+pub struct ChainLabel(pub u64);
 
-impl Chain {
+impl ChainLabel {
     /// Has every call over `endpoint` name this chain.
     pub fn label(self, endpoint: Endpoint) -> Result<Endpoint> {
         endpoint.with_user_agent(format!("{PRODUCT}{self}"))

@@ -1,4 +1,4 @@
-//! The newest header that a node has seen, by which it is a witness of a rollback.
+//! The newest header that a node has seen, by which it is an observer of a rollback.
 //!
 //! The notary misses the blocks of the last second, and those made while it was down. So a gateway or
 //! dispatcher shows this header whenever it asks for the feed, and the replica looks for that block.
@@ -23,7 +23,7 @@ const FILE: &str = "last-header";
 pub struct LastHeader(Arc<Mutex<Option<CheckedHeader>>>, Voucher);
 
 impl LastHeader {
-    /// The header's proof is its checksum. A file that is missing or damaged only witnesses less.
+    /// The header's proof is its checksum. A file that is missing or damaged only shows less.
     pub fn of(folder: &NodeFolder) -> Self {
         let bytes = fs::read(folder.path().join(FILE)).unwrap_or_default();
         Self(

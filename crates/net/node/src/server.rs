@@ -28,7 +28,7 @@ use tonic::{
 };
 
 use crate::{
-    Caller, Chain, Connection, NodeFolder, Peer, Role, Tls,
+    Caller, ChainLabel, Connection, NodeFolder, Peer, Role, Tls,
     channel::QUIET,
     doors,
     listener::{self, Admit},
@@ -57,7 +57,7 @@ type Taker = Box<dyn Fn(Connection, &CancellationToken) -> Option<Connection> + 
 /// A mutual-TLS server on which every service names the roles that may call it.
 pub struct InternalServer {
     tls: Tls,
-    chain: Option<Chain>,
+    chain: Option<ChainLabel>,
     routes: Routes,
     roles: Vec<Role>,
     takers: Vec<Taker>,
@@ -75,7 +75,7 @@ impl InternalServer {
     }
 
     /// A replica's, whose services refuse the replicas of other chains.
-    pub fn on_chain(tls: &Tls, chain: Chain) -> Self {
+    pub fn on_chain(tls: &Tls, chain: ChainLabel) -> Self {
         Self {
             chain: Some(chain),
             ..Self::new(tls)

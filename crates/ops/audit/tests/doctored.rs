@@ -105,7 +105,7 @@ impl Chain {
     fn force_batch(&mut self, batch: Entry) -> Violations {
         let judged = &mut self.close(vec![batch]).entries[0];
         assert!(!judged.is_accepted(0));
-        judged.accepted = vec![1];
+        judged.committed = vec![1];
         self.audit().violations
     }
 

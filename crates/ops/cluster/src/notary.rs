@@ -9,7 +9,7 @@ use tally_api::pb::{
     AdoptStoreRequest, ClaimChainRequest, NotarizedRequest, ReadNotaryRequest, WitnessedRequest,
     restore_client::RestoreClient,
 };
-use tally_node::{Role, witness};
+use tally_node::{Role, observer};
 use tally_protocol::{SignedAmendment, decode};
 use tally_recovery::{Head, Phase, Problem, Reports};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
@@ -103,15 +103,15 @@ impl Operator {
         Ok(())
     }
 
-    /// The amendments that witnesses have shown the replicas, and that their ledgers lack.
-    pub(crate) async fn witnessed(&self) -> Result<Vec<SignedAmendment>> {
+    /// The amendments that observers have shown the replicas, and that their ledgers lack.
+    pub(crate) async fn observed(&self) -> Result<Vec<SignedAmendment>> {
         let ask = async |mut replica: RestoreClient<Channel>| {
             let answer = timeout(RESTART, replica.witnessed(WitnessedRequest {})).await;
             Some(answer.ok()?.ok()?.into_inner().amendments)
         };
         let answers = join_all(self.restore_clients()?.map(ask)).await;
         let all = Vec::from_iter(BTreeSet::from_iter(answers.into_iter().flatten().flatten()));
-        Ok(witness::genuine(self.genesis(), &all).collect())
+        Ok(observer::genuine(self.genesis(), &all).collect())
     }
 
     /// Disks from before there was a notary cannot tell an upgrade from a rollback beside a bare mount

@@ -109,7 +109,7 @@ impl Survey {
             }
             return Some(Reason::new("the chain has stalled", detail));
         }
-        // No witness of their rollback would talk to them.
+        // No observer of their rollback would talk to them.
         if (self.ready(Role::Replica)).all(|it| self.retirements.shut_out(it)) {
             return Some(Reason::new(
                 "the replicas serve with retired certificates",

@@ -7,7 +7,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tally_node::{NodeFolder, Tls, threads};
 use tally_pool_link::wire::{Address, FromGateway, ToGateway};
-use tally_pool_link::{Command, Event, Lane, Output, Router, TICK, Time};
+use tally_pool_link::{Command, Event, LinkKind, Output, Router, TICK, Time};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -164,7 +164,7 @@ async fn connect(shared: &Shared, dialer: &Dialer, to: &Address) -> Result<()> {
         socket.set_zero_linger()?;
     }
     let [(to_main, mut for_main), (to_bulk, mut for_bulk)] =
-        [Lane::Main, Lane::Bulk].map(|_| unbounded_channel());
+        [LinkKind::Main, LinkKind::Bulk].map(|_| unbounded_channel());
     let reset = CancellationToken::new();
     shared.with(|state, now| {
         let (outboxes, reset) = ([to_main, to_bulk], reset.clone());
@@ -186,7 +186,7 @@ async fn connect(shared: &Shared, dialer: &Dialer, to: &Address) -> Result<()> {
     tokio::select! {
         biased;
         () = reset.cancelled() => Ok(()),
-        ended = serve(main, &mut for_main, Lane::Main) => ended,
-        ended = serve(bulk, &mut for_bulk, Lane::Bulk) => ended,
+        ended = serve(main, &mut for_main, LinkKind::Main) => ended,
+        ended = serve(bulk, &mut for_bulk, LinkKind::Bulk) => ended,
     }
 }

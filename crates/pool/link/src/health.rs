@@ -15,7 +15,7 @@ use tally_protocol::LIFETIME_BLOCKS;
 use tally_timing::{Distance, HICCUP, READING_LIFE, RETRY_PAUSE, ZONE_ROUND_TRIP};
 
 use crate::Time;
-use crate::strain::Strain;
+use crate::busy_period::BusyPeriod;
 use crate::wire::{Status, WHOLE_SHARE};
 
 /// Rounds that are remembered, and that a trial lasts.
@@ -204,7 +204,7 @@ pub(crate) struct Dispatchers {
     tip: u64,
     round: u64,
     attention: attention::Attention,
-    pub strain: Strain,
+    pub busy_period: BusyPeriod,
 }
 
 impl Dispatchers {
@@ -359,12 +359,12 @@ impl Dispatchers {
         let has_room = |it: &Dispatcher| it.is_in_use(self.tip) && it.has_short_queue();
         let are_long = has_jobs && !self.all.values().any(has_room);
         let lacks_provers = has_jobs && self.in_use().all(|(_, it)| it.slots == 0);
-        self.strain.observe(now, lacks_provers, are_long);
+        self.busy_period.observe(now, lacks_provers, are_long);
         let indexes: Vec<_> = self.connected().map(|(index, _)| index).collect();
         let judge = |index| Some((index, self.judge_one(now, index)?));
         let faults = Vec::from_iter(indexes.into_iter().filter_map(judge));
         if faults.iter().any(|(_, fault)| *fault == Fault::Slow) {
-            self.strain.dispatcher_was_left();
+            self.busy_period.dispatcher_was_left();
         }
         self.keep_one_in_use(now);
         faults
@@ -399,7 +399,7 @@ impl Dispatchers {
     }
 
     fn grace(&self, now: Time, index: u32) -> Duration {
-        let none_has_room = self.strain.lasts() || self.others_are_slow(now, index);
+        let none_has_room = self.busy_period.lasts() || self.others_are_slow(now, index);
         BACKLOG_GRACE * u32::from(none_has_room && self.is_in_use(index))
     }
 

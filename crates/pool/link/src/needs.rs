@@ -1,50 +1,50 @@
-//! How the dispatchers' lines share the pool once one of them has promised more than it can prove.
+//! How the dispatchers' promised queues share the pool once one of them has promised more than it can prove.
 //!
-//! A line's *need* is the least part of its dispatcher's slots with which it would meet every deadline.
+//! A queue's *need* is the least part of its dispatcher's slots with which it would meet every deadline.
 //! A dispatcher hands promised jobs back, and their gateways place them, by this one rule.
 
 /// Needs are counted in thousandths.
 pub const ALL_SLOTS: u32 = 1000;
-/// A line that needs more is *short*. None is, while it has the slots on which it made its promises.
+/// A queue that needs more is *short*. None is, while it has the slots on which it made its promises.
 pub const SHORT: u32 = 600;
 /// Any more is as hopeless.
 pub const GREATEST: u32 = 2 * ALL_SLOTS;
-/// A line that needs no more gets through by itself, and moving its jobs would only load the links.
+/// A queue that needs no more gets through by itself, and moving its jobs would only load the links.
 const IN_DANGER: u32 = 750;
 /// Lines that are this close to the mean are even.
 const EVEN: u32 = 20;
 
 #[derive(Clone, Copy)]
-pub struct LineNeed {
+pub struct PromisedNeed {
     pub dispatcher: u32,
     pub slots: u32,
     pub need: u32,
 }
 
 pub struct Needs {
-    lines: Vec<LineNeed>,
+    queues: Vec<PromisedNeed>,
     /// By slots.
     mean: u32,
 }
 
 impl Needs {
-    pub fn of(lines: impl Iterator<Item = LineNeed>) -> Self {
-        let lines = Vec::from_iter(lines.filter(|it| it.slots > 0));
-        let slots: f64 = lines.iter().map(|it| f64::from(it.slots)).sum();
-        let needed = |it: &LineNeed| f64::from(it.slots) * f64::from(it.need);
-        let mean = (lines.iter().map(needed).sum::<f64>() / slots.max(1.0)) as u32;
-        Self { lines, mean }
+    pub fn of(queues: impl Iterator<Item = PromisedNeed>) -> Self {
+        let queues = Vec::from_iter(queues.filter(|it| it.slots > 0));
+        let slots: f64 = queues.iter().map(|it| f64::from(it.slots)).sum();
+        let needed = |it: &PromisedNeed| f64::from(it.slots) * f64::from(it.need);
+        let mean = (queues.iter().map(needed).sum::<f64>() / slots.max(1.0)) as u32;
+        Self { queues, mean }
     }
 
-    fn givers(&self) -> impl Iterator<Item = &LineNeed> {
+    fn givers(&self) -> impl Iterator<Item = &PromisedNeed> {
         let most = IN_DANGER.max(self.mean.saturating_add(EVEN));
-        self.lines.iter().filter(move |it| it.need > most)
+        self.queues.iter().filter(move |it| it.need > most)
     }
 
     /// Each with how much it has to spare.
-    fn takers(&self) -> impl Iterator<Item = (&LineNeed, u32)> {
+    fn takers(&self) -> impl Iterator<Item = (&PromisedNeed, u32)> {
         let most = self.mean.min(ALL_SLOTS);
-        let takers = self.lines.iter().filter(move |it| it.need < most);
+        let takers = self.queues.iter().filter(move |it| it.need < most);
         takers.map(move |it| (it, most - it.need))
     }
 

@@ -12,7 +12,7 @@ use tally_timing::{PROOF, RETRY_PAUSE};
 
 use crate::claims::ClaimPace;
 use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
-use crate::needs::{self, LineNeed, Needs};
+use crate::needs::{self, Needs, PromisedNeed};
 use crate::recalls::Recalls;
 use crate::voids::Voids;
 use crate::wire::{self, from_gateway::Message as Sent, to_gateway::Message as Heard};
@@ -28,7 +28,7 @@ const MAX_PADDING_BYTES: usize = 1 << 20;
 
 /// Each dispatcher is reached over two connections, which open and close together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum LinkKind {
     Main,
     /// For large jobs and for a backlog that moves, so that neither delays new payments or pings.
     Bulk,
@@ -39,7 +39,7 @@ pub enum Output {
     Event(Event),
     Send {
         dispatcher: u32,
-        lane: Lane,
+        lane: LinkKind,
         message: wire::FromGateway,
     },
     /// Close both connections, with whatever they hold, and dial again. The router already counts
@@ -54,12 +54,12 @@ pub enum Output {
 struct Tracked {
     job: Job,
     since: Time,
-    at: Option<(u32, Lane)>,
+    at: Option<(u32, LinkKind)>,
     wants_check: bool,
     /// When it was lifted, and how long its payment had waited by then.
     lifted: Option<(Time, Duration)>,
     is_promised: bool,
-    /// Its deadline in a dispatcher's line, which a job that is built on it may have brought forward.
+    /// Its deadline in a dispatcher's promised queue, which a job that is built on it may have brought forward.
     needed_by: Option<Time>,
     was_sent: bool,
     was_queued: bool,
@@ -124,7 +124,7 @@ impl Router {
                 self.forget(id);
             }
             Command::BadProof(Maker { dispatcher, prover }) => {
-                self.send(dispatcher, Lane::Main, Sent::BadProof(prover));
+                self.send(dispatcher, LinkKind::Main, Sent::BadProof(prover));
             }
             Command::Tip { height } => self.dispatchers.handle_tip(now, height),
         }
@@ -245,14 +245,14 @@ impl Router {
             reaches_most: self.dispatchers.most_answer(),
             // A pool that works off an outage is as busy as it can be, whatever the door lets in.
             delay: self.dispatchers.longest_delay()
-                * u32::from(!self.dispatchers.strain.is_from_an_outage()),
+                * u32::from(!self.dispatchers.busy_period.is_from_an_outage()),
         }
     }
 
     /// Whether nothing waits on this lane, and its loss need not be found soon.
-    pub fn is_idle(&self, dispatcher: u32, lane: Lane) -> bool {
+    pub fn is_idle(&self, dispatcher: u32, lane: LinkKind) -> bool {
         self.dispatchers.jobs_at(dispatcher) == 0
-            && (lane == Lane::Bulk || self.dispatchers.is_in_reserve(dispatcher))
+            && (lane == LinkKind::Bulk || self.dispatchers.is_in_reserve(dispatcher))
     }
 
     fn is_at(&self, id: JobId, dispatcher: u32) -> bool {
@@ -298,7 +298,7 @@ impl Router {
     /// An outage leaves equal queues, which machines work off at unequal rates.
     fn queue_for(&self, home: u32) -> u32 {
         let serving = self.dispatchers.in_use().filter(|(_, it)| it.slots > 0);
-        let serving = serving.filter(|_| self.dispatchers.strain.is_from_an_outage());
+        let serving = serving.filter(|_| self.dispatchers.busy_period.is_from_an_outage());
         let wait = |&(at, it): &(u32, &wire::Status)| {
             Duration::from_micros(it.wait_us) + WORTH_LEAVING_HOME * u32::from(at != home)
         };
@@ -307,11 +307,11 @@ impl Router {
         best.map_or(home, |(at, _)| at)
     }
 
-    /// A short line's promised jobs go to those with the most to spare.
+    /// A short queue's promised jobs go to those with the most to spare.
     fn taker_for(&self, id: JobId, from: u32) -> Option<u32> {
         let tracked = self.jobs.get(&id).filter(|it| it.is_promised)?;
         let lines = self.dispatchers.in_use().filter_map(|(dispatcher, it)| {
-            Some(LineNeed {
+            Some(PromisedNeed {
                 dispatcher,
                 slots: it.slots,
                 need: it.need?,
@@ -351,12 +351,12 @@ impl Router {
         let bytes = prove.sealed.as_ref().map_or(0, wire::Sealed::bytes);
         let is_backlog = tracked.was_queued || now >= tracked.since + CLOGGED_AFTER;
         let lane = match bytes > LARGE_JOB_BYTES || is_backlog {
-            true => Lane::Bulk,
-            false => Lane::Main,
+            true => LinkKind::Bulk,
+            false => LinkKind::Main,
         };
         tracked.was_sent = true;
         self.set_place(id, Some((dispatcher, lane)));
-        if lane == Lane::Main {
+        if lane == LinkKind::Main {
             self.dispatchers.count_sent(dispatcher, bytes);
             self.bytes_this_round += if prove.moved { 0 } else { bytes };
         }
@@ -377,7 +377,7 @@ impl Router {
         }
     }
 
-    fn set_place(&mut self, id: JobId, at: Option<(u32, Lane)>) {
+    fn set_place(&mut self, id: JobId, at: Option<(u32, LinkKind)>) {
         if let Some(tracked) = self.jobs.get_mut(&id) {
             let before = std::mem::replace(&mut tracked.at, at);
             (self.dispatchers).count_move(before.map(|it| it.0), at.map(|it| it.0));
@@ -446,7 +446,7 @@ impl Router {
 
     fn recall(&mut self, now: Time) {
         for (dispatcher, recall) in self.recalls.due(now, &self.dispatchers) {
-            for lane in [Lane::Main, Lane::Bulk] {
+            for lane in [LinkKind::Main, LinkKind::Bulk] {
                 self.send(dispatcher, lane, Sent::Recall(recall));
             }
         }
@@ -463,7 +463,7 @@ impl Router {
             if self.dispatchers.is_on_trial(now, dispatcher) {
                 ping.padding = vec![0; trial_bytes.min(MAX_PADDING_BYTES)].into();
             }
-            self.send(dispatcher, Lane::Main, Sent::Ping(ping));
+            self.send(dispatcher, LinkKind::Main, Sent::Ping(ping));
         }
     }
 
@@ -493,7 +493,7 @@ impl Router {
         self.outputs.push_back(Output::Event(event));
     }
 
-    fn send(&mut self, dispatcher: u32, lane: Lane, message: Sent) {
+    fn send(&mut self, dispatcher: u32, lane: LinkKind, message: Sent) {
         self.outputs.push_back(Output::Send {
             dispatcher,
             lane,

@@ -14,10 +14,10 @@ pub use tally_protocol::Reference;
 /// wait for a block.
 pub const COMMIT_MARGIN: Duration = tally_timing::HICCUP.saturating_mul(3);
 
-/// The longest wait of a job that is not in line: far beyond any patience, however often that is renewed.
+/// The longest wait of a job that is not promised: far beyond any patience, however often that is renewed.
 pub const NEVER_FITS: Duration = Duration::from_secs(24 * 3600);
 
-/// The most ancestors that join a dispatcher's line together with a job.
+/// The most ancestors that join a dispatcher's promised queue together with a job.
 pub const TAKEN_ALONG: usize = 4;
 
 /// The longest wait for its proof with which a job may be promised. The rest is for a smaller pool,
@@ -96,7 +96,7 @@ pub enum Event {
     Queued {
         job: JobId,
         wait: Duration,
-        /// Until it is due in the line, or [`NEVER_FITS`]. A job joins only once it is checked.
+        /// Until it is due in the promised queue, or [`NEVER_FITS`]. A job joins only once it is checked.
         longest_wait: Duration,
     },
     /// The kernel accepts the witness. It may come unasked or twice, and a proof may overtake it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rig::{Rig, START};
-use tally_scaler::machine::{Action, History, Holding, NodeId, Policy, Roster, Scaler, Time};
+use tally_scaler::machine::{Action, FleetRecord, History, Holding, NodeId, Policy, Scaler, Time};
 
 const NEVER: Time = Time::MAX;
 
@@ -262,7 +262,7 @@ fn a_scaler_that_lost_its_files_counts_the_joining_nodes_from_the_list() {
         rig.now,
         Policy::default(),
         History::default(),
-        Roster::default(),
+        FleetRecord::default(),
     );
     rig.run(200, 1600);
     assert_eq!(rig.ordered(), 20);

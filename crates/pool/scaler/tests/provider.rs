@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tally_dispatch::machine::Figures;
 use tally_scaler::machine::{
-    Action, Alarm, History, NodeId, Policy, Reading, Roster, Scaler, TICK, Time,
+    Action, Alarm, FleetRecord, History, NodeId, Policy, Reading, Scaler, TICK, Time,
 };
 
 const START: Time = Time::from_secs(100 * 24 * 3600);
@@ -76,7 +76,7 @@ impl World {
         let mut world = Self {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             now: START,
-            scaler: Scaler::new(START, policy(), History::default(), Roster::default()),
+            scaler: Scaler::new(START, policy(), History::default(), FleetRecord::default()),
             cloud: BTreeMap::new(),
             dismissed: BTreeSet::new(),
             running: Vec::new(),

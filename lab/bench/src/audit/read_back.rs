@@ -70,7 +70,7 @@ impl Replica {
             };
             let page: BlockPage = self.reader.ask(call).await?;
             let is_same = |(theirs, ours): (&pb::BlockEntry, &JudgedEntry)| {
-                theirs.entry == ours.entry.to_bytes() && theirs.accepted[..] == ours.accepted[..]
+                theirs.entry == ours.entry.to_bytes() && theirs.accepted[..] == ours.committed[..]
             };
             let matches = page.entry_count as usize == block.entries.len()
                 && seen + page.entries.len() <= block.entries.len()

@@ -187,7 +187,7 @@ fn a_block_summary_that_decodes_encodes_to_the_same_fields() {
         gateways: vec![0, 2],
         requirements: Some(Default::default()),
         header: chain.tip(),
-        accepted: vec![id.into(); 2],
+        committed: vec![id.into(); 2],
         rejected: vec![(id, Rejection::NoteSpent)],
         revoked: vec![key(6).public()],
         leader: Some(1),

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use super::{
     copies::{credential, issue},
-    register::{lose, lose_unwitnessed, tally},
+    register::{lose, lose_unobserved, tally},
 };
 use crate::harness::{Network, TALLY, copy_of_operator, eventually, text};
 
@@ -30,7 +30,7 @@ fn bring_back_the_notary(network: &Network) {
 async fn lose_with_the_notary_down(
     network: &Network,
     orders: &[&str],
-    restarts_witnesses: bool,
+    restarts_observers: bool,
 ) -> TempDir {
     let old = copy_of_operator(network.dir());
     let give = async || {
@@ -48,8 +48,8 @@ async fn lose_with_the_notary_down(
         eventually("the notary has them", is_notarized).await;
         cut_off_the_notary(network);
     };
-    match restarts_witnesses {
-        true => lose_unwitnessed(network, give).await,
+    match restarts_observers {
+        true => lose_unobserved(network, give).await,
         false => lose(network, give).await,
     }
     old
@@ -196,7 +196,7 @@ async fn an_account_whose_freeze_the_leader_has_put_back_cannot_pay() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dispatcher_that_runs_through_a_loss_of_orders_takes_a_new_prover() {
     let network = Network::start().await;
-    // No witness keeps these, so the ledger's count of orders falls.
+    // No observer keeps these, so the ledger's count of orders falls.
     let out = tempfile::tempdir().unwrap();
     let orders = [0, 1, 2, 3, 4, 5].map(|it| {
         format!(

@@ -68,23 +68,23 @@ pub async fn lose(network: &Network, lost: impl AsyncFnOnce()) {
 }
 
 /// Restarts the gateways and dispatchers without their copies of the orders.
-fn silence_the_witnesses(network: &Network) {
+fn silence_the_observers(network: &Network) {
     for node in [Role::Gateway, Role::Dispatcher]
         .into_iter()
         .flat_map(|it| network.nodes_of(it))
     {
         network.kill(node);
-        _ = fs::remove_file(network.folder_path(node).join(tally_node::witness::FILE));
+        _ = fs::remove_file(network.folder_path(node).join(tally_node::observer::FILE));
         network.start(node).unwrap();
     }
 }
 
-/// The same as [`lose`], and no witness has kept an order.
-pub async fn lose_unwitnessed(network: &Network, lost: impl AsyncFnOnce()) {
+/// The same as [`lose`], and no observer has kept an order.
+pub async fn lose_unobserved(network: &Network, lost: impl AsyncFnOnce()) {
     let lost_and_forgotten = async || {
         lost().await;
         (network.nodes_of(Role::Replica).iter()).for_each(|it| network.kill(*it));
-        silence_the_witnesses(network);
+        silence_the_observers(network);
     };
     lose(network, lost_and_forgotten).await;
 }
@@ -216,7 +216,7 @@ async fn a_resume_from_an_old_copy_revives_no_key_and_lifts_no_freeze() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_freeze_holds_while_the_notary_is_down_and_is_witnessed_once_it_is_back() {
+async fn a_freeze_holds_while_the_notary_is_down_and_is_notarized_once_it_is_back() {
     let network = Network::start().await;
     let (old, account) = (copy_of_operator(network.dir()), network.account().id());
     let (orders, aside) = (network.dir().join("notary"), network.dir().join("aside"));
@@ -258,7 +258,7 @@ async fn a_revocation_that_a_resume_without_the_notary_missed_raises_an_alarm_un
         fs::rename(&notary, &aside).unwrap();
         fs::write(&notary, "no folder").unwrap();
     };
-    lose_unwitnessed(&network, revoke).await;
+    lose_unobserved(&network, revoke).await;
     tally(old.path(), "backup resume --force").await.success();
     fs::remove_file(&notary).unwrap();
     fs::rename(&aside, &notary).unwrap();
@@ -291,7 +291,7 @@ async fn restrictions_that_a_resume_without_the_notary_missed_come_back_with_the
         fs::rename(&notary, &aside).unwrap();
         fs::write(&notary, "no folder").unwrap();
     };
-    lose_unwitnessed(&network, restrict).await;
+    lose_unobserved(&network, restrict).await;
     tally(old.path(), "backup resume --force").await.success();
     fs::remove_file(&notary).unwrap();
     fs::rename(&aside, &notary).unwrap();

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use tally_cluster::{Operator, Orderer};
-use tally_node::{Peer, Role, witness};
+use tally_node::{Peer, Role, observer};
 use tally_protocol::{Directive, Entry};
 use tally_timing::RESTART;
 
@@ -110,20 +110,20 @@ async fn a_revoked_dispatcher_whose_second_certificate_still_counts_fails_the_st
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_lost_freeze_of_a_revoked_officer_that_only_a_witness_holds_is_an_alarm_until_it_is_answered()
+async fn a_lost_freeze_of_a_revoked_officer_that_only_an_observer_holds_is_an_alarm_until_it_is_answered()
  {
     let network = Network::start().await;
     let (desk, thief) = (network.dir().join("desk"), network.account().id());
     let issue = format!("issue officer --out {}", text(&desk));
     credential(network.dir(), &issue).await.success();
-    let witnesses = [Role::Gateway, Role::Dispatcher]
+    let observers = [Role::Gateway, Role::Dispatcher]
         .map(|it| network.nodes_of(it))
         .concat();
     let freeze = async || {
         tally(&desk, &format!("control freeze {thief}"))
             .await
             .success();
-        let file = network.folder_path(witnesses[0]).join(witness::FILE);
+        let file = network.folder_path(observers[0]).join(observer::FILE);
         let is_saved = async || {
             fs::read(&file)
                 .ok()?
@@ -131,7 +131,7 @@ async fn a_lost_freeze_of_a_revoked_officer_that_only_a_witness_holds_is_an_alar
                 .position(|it| *it == thief.0)
         };
         eventually("the gateway has saved the order", is_saved).await;
-        let nodes = [network.nodes_of(Role::Replica), witnesses.clone()].concat();
+        let nodes = [network.nodes_of(Role::Replica), observers.clone()].concat();
         nodes.iter().for_each(|it| network.kill(*it));
         let notary = fs::read_dir(network.dir().join("notary")).unwrap();
         let objects = notary.last().unwrap().unwrap().path();
@@ -144,7 +144,7 @@ async fn a_lost_freeze_of_a_revoked_officer_that_only_a_witness_holds_is_an_alar
     credential(network.dir(), "revoke officer-0")
         .await
         .success();
-    witnesses.iter().for_each(|it| network.start(*it).unwrap());
+    observers.iter().for_each(|it| network.start(*it).unwrap());
     let is_named = async || {
         let alarm = network.status(Peer::replica(0)).await.ok()?.alarm;
         alarm.filter(|it| it.contains(&thief.to_string()))

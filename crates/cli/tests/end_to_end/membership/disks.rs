@@ -684,7 +684,9 @@ async fn a_gateway_witnesses_the_orders_that_only_added_replicas_have() {
     let freeze = ["control", "freeze", &thief.to_string()];
     network.tally(&freeze).await.success();
     let gateway = network.nodes_of(tally_node::Role::Gateway)[0];
-    let file = network.folder_path(gateway).join(tally_node::witness::FILE);
+    let file = network
+        .folder_path(gateway)
+        .join(tally_node::observer::FILE);
     let is_saved = async || {
         let saved = std::fs::read(&file).ok()?;
         saved.windows(32).find(|it| *it == thief.0).map(drop)

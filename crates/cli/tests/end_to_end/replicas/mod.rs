@@ -8,6 +8,7 @@ pub mod faults;
 mod history;
 mod limping;
 mod links;
+mod observers;
 mod offers;
 mod probes;
 mod promises;
@@ -17,7 +18,6 @@ mod restores;
 pub mod rollbacks;
 mod store;
 mod watches;
-mod witnesses;
 
 use std::{ops::Deref, path::PathBuf};
 

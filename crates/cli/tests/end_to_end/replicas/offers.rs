@@ -228,7 +228,7 @@ async fn a_gateway_of_release_6_can_come_back_for_what_it_missed_and_copy_the_ac
     };
     let bare = first(bare).await;
     assert_eq!(bare.header, whole.header);
-    assert!(bare.accepted.is_empty() && bare.changes.is_empty() && bare.notes.is_empty());
+    assert!(bare.committed.is_empty() && bare.changes.is_empty() && bare.notes.is_empty());
     let ahead = pb::FollowRequest {
         from_height: Some(u64::MAX),
         ..wanted

@@ -19,7 +19,7 @@ use crate::Client;
 const BURST: f64 = 0.15;
 
 #[derive(Default)]
-struct Line {
+struct Bucket {
     level: f64,
     /// What each sender has brought in this tick.
     brought: HashMap<Client, f64>,
@@ -30,7 +30,7 @@ pub(super) struct Meter {
     pub rate: f64,
     /// When it last held anything back, or else when it began.
     pub bound_at: Instant,
-    lines: [Line; Kind::COUNT],
+    buckets: [Bucket; Kind::COUNT],
     drained_at: Instant,
 }
 
@@ -39,16 +39,16 @@ impl Meter {
         Self {
             rate,
             bound_at: now,
-            lines: Default::default(),
+            buckets: Default::default(),
             drained_at: now,
         }
     }
 
     pub fn has_room(&mut self, now: Instant, kind: Kind, sender: Option<Client>) -> bool {
         self.drain(now);
-        let line = &self.lines[kind as usize];
-        let brought = sender.and_then(|it| line.brought.get(&it));
-        let has_room = line.level + brought.unwrap_or(&0.0) < BURST;
+        let bucket = &self.buckets[kind as usize];
+        let brought = sender.and_then(|it| bucket.brought.get(&it));
+        let has_room = bucket.level + brought.unwrap_or(&0.0) < BURST;
         if !has_room {
             self.bound_at = now;
         }
@@ -56,16 +56,16 @@ impl Meter {
     }
 
     pub fn charge(&mut self, kind: Kind, sender: Client, work: f64) {
-        let line = &mut self.lines[kind as usize];
-        line.level += work / self.rate;
-        *line.brought.entry(sender).or_default() += work / self.rate;
+        let bucket = &mut self.buckets[kind as usize];
+        bucket.level += work / self.rate;
+        *bucket.brought.entry(sender).or_default() += work / self.rate;
     }
 
     /// For work that is put off rather than refused. One that would wait over `longest` is not charged.
     pub fn reserve(&mut self, now: Instant, kind: Kind, work: f64, longest: Duration) -> Duration {
         let has_room = self.has_room(now, kind, None);
         let slowdown = self.busy_shares().max(kind.share()) / kind.share();
-        let level = &mut self.lines[kind as usize].level;
+        let level = &mut self.buckets[kind as usize].level;
         let wait = Duration::from_secs_f64((*level - BURST).max(0.0) * slowdown);
         if has_room || wait < longest {
             *level += work / self.rate;
@@ -74,12 +74,12 @@ impl Meter {
     }
 
     pub fn tick(&mut self) {
-        self.lines.iter_mut().for_each(|it| it.brought.clear());
+        self.buckets.iter_mut().for_each(|it| it.brought.clear());
     }
 
     fn busy_shares(&self) -> f64 {
-        let all = Kind::ALL.into_iter().zip(&self.lines);
-        let busy = all.filter(|(_, line)| line.level > 0.0);
+        let all = Kind::ALL.into_iter().zip(&self.buckets);
+        let busy = all.filter(|(_, bucket)| bucket.level > 0.0);
         busy.map(|(kind, _)| kind.share()).sum()
     }
 
@@ -90,10 +90,10 @@ impl Meter {
         while time > 0.0 {
             let step = time / self.busy_shares();
             time = 0.0;
-            for (kind, line) in Kind::ALL.into_iter().zip(&mut self.lines) {
-                if line.level > 0.0 {
-                    let left = line.level - step * kind.share();
-                    (line.level, time) = (left.max(0.0), time - left.min(0.0));
+            for (kind, bucket) in Kind::ALL.into_iter().zip(&mut self.buckets) {
+                if bucket.level > 0.0 {
+                    let left = bucket.level - step * kind.share();
+                    (bucket.level, time) = (left.max(0.0), time - left.min(0.0));
                 }
             }
         }

@@ -8,7 +8,7 @@ use tally_protocol::RegisteredNode;
 
 use super::{Gateway, ITSELF};
 use crate::{
-    Block, Caller, FIRST_MIRROR, Probed, Slice, StreamId, accounts::key_of, chain::Chain,
+    Block, Caller, FIRST_MIRROR, Probed, Slice, StreamId, accounts::key_of, chain::ChainView,
     offers::Offers, outbox::Purpose,
 };
 
@@ -77,7 +77,7 @@ impl<C: Caller> Gateway<C> {
         let has_block = slice.block.is_some();
         let is_sound = slice.block.take().is_none_or(|it| self.take_block(it));
         // Rows of any other block than the tip would not be exact.
-        let is_level = Some(slice.height) == self.chain.as_ref().map(Chain::height);
+        let is_level = Some(slice.height) == self.chain.as_ref().map(ChainView::height);
         match is_sound && (is_level || slice.serial == 0) {
             true => self.start_watches(slice),
             false => self.feed.stream_ended(stream, &mut self.out),
@@ -144,7 +144,7 @@ impl<C: Caller> Gateway<C> {
                 let known = chain.take().map(|old| (old.revoked, old.requirements));
                 self.jobs.doubt_all();
                 self.out.watches.restart_wait(now);
-                let chain = chain.insert(Chain::new(now, header, signed));
+                let chain = chain.insert(ChainView::new(now, header, signed));
                 (chain.revoked, chain.requirements) = known.unwrap_or_default();
                 chain
             }

@@ -15,7 +15,7 @@ use self::intake::Intake;
 use crate::{
     Caller, Client, Config, Figures, Output, ReadId, ReadKind, StreamId, Unfit, Verdicts,
     accounts::key_of,
-    chain::Chain,
+    chain::ChainView,
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs, RESERVING_RELEASE},
@@ -39,7 +39,7 @@ pub struct Gateway<C> {
     run: Run,
     batcher: Batcher,
     /// Absent until the first block. Without it no job moves.
-    chain: Option<Chain>,
+    chain: Option<ChainView>,
     restored_ms: u64,
     is_asking_for_paths: bool,
     replicas: Replicas,
@@ -249,7 +249,7 @@ impl<C: Caller> Gateway<C> {
     /// It may be called at any time.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.out.now = now;
-        let height = self.chain.as_ref().map_or(0, Chain::height);
+        let height = self.chain.as_ref().map_or(0, ChainView::height);
         while let Some(replica) = self.replicas.start_probe(now, height) {
             self.out.outputs.push_back(Output::Probe { replica });
         }
@@ -265,7 +265,7 @@ impl<C: Caller> Gateway<C> {
         self.next_tick = now + TICK;
         self.replicas.judge(now);
         let next_block =
-            |it: &Chain| it.tip_came + Duration::from_millis(it.tip().interval_ms.into());
+            |it: &ChainView| it.tip_came + Duration::from_millis(it.tip().interval_ms.into());
         let is_busy = self.jobs.has_any()
             || self.out.reads.len() > 0
             || self.fitness.unfit().is_some()
@@ -299,7 +299,7 @@ impl<C: Caller> Gateway<C> {
     }
 
     /// A caller that is sent away tries every other gateway, so that is done only if one may do better.
-    fn blocks(&self, now: Instant, chain: &Chain) -> Blocks {
+    fn blocks(&self, now: Instant, chain: &ChainView) -> Blocks {
         let looks_cut_off = (1..self.keyring.majority()).contains(&self.replicas.reachable())
             || now > chain.tip_came + LONG_OUTAGE;
         if now <= chain.quiet_after(&self.keyring) {
@@ -369,7 +369,7 @@ impl<C: Caller> Gateway<C> {
         if !self.out.commands.is_empty() {
             return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
         }
-        let tip = self.chain.as_ref().map(Chain::height);
+        let tip = self.chain.as_ref().map(ChainView::height);
         (self
             .out
             .reads
@@ -418,7 +418,7 @@ impl<C: Caller> Gateway<C> {
 
     pub fn figures(&self, now: Instant) -> Figures {
         Figures {
-            height: self.chain.as_ref().map(Chain::height),
+            height: self.chain.as_ref().map(ChainView::height),
             unfit: self.fitness.unfit(),
             stuck_for: self.fitness.stuck_for(now, &self.signs()),
             trouble: self.fitness.trouble(now, &self.signs()),
@@ -458,7 +458,7 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn steer(&mut self) {
-        let height = self.chain.as_ref().map(Chain::height);
+        let height = self.chain.as_ref().map(ChainView::height);
         self.feed.steer(height, &self.replicas, &mut self.out);
         self.offers.steer(&self.replicas, &mut self.out);
     }

@@ -10,13 +10,13 @@ use tally_protocol::ChainTime;
 
 use super::{
     Ending, JobId, Jobs, Unverified,
-    job::{Job, Order, Source, Stage, Waiter, Witness},
+    job::{Job, Order, SealedWitness, Source, Stage, Waiter},
     look_up, no_pool, refuse,
     rivals::guess_if_asked_for,
 };
 use crate::{
     Caller,
-    chain::Chain,
+    chain::ChainView,
     limits::{
         ACCEPT_AFTER, CALLERS_OF_JOB, JUNK_COST, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD,
         RIVALS, RIVALS_OF_CLIENT,
@@ -29,7 +29,7 @@ impl<C: Caller> Jobs<C> {
     /// `call` is a `Prove` or a `Submit` of `intent`.
     pub fn take(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         asker: Asker<C>,
         mut intent: Placed,
@@ -46,13 +46,13 @@ impl<C: Caller> Jobs<C> {
                 patience_ms,
                 ..
             } => {
-                let witness = Witness {
+                let witness = SealedWitness {
                     sealed,
                     anchor_height,
                     ticket,
                     own_proof_ms,
                 };
-                (Source::Witness(Box::new(witness)), patience_ms)
+                (Source::SealedWitness(Box::new(witness)), patience_ms)
             }
             Call::Submit {
                 reference, proof, ..
@@ -70,7 +70,7 @@ impl<C: Caller> Jobs<C> {
             asker,
             is_sender: true,
             until: job.witness().map(|_| now + ACCEPT_AFTER),
-            own_proof: job.witness().and_then(Witness::own_proof),
+            own_proof: job.witness().and_then(SealedWitness::own_proof),
             is_owed: false,
         };
         let slot = job.slot();
@@ -159,7 +159,7 @@ impl<C: Caller> Jobs<C> {
     /// Answers from the table if it holds the intent, and else has a replica do so.
     pub fn await_outcome(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         asker: Asker<C>,
         intent: &Placed,
@@ -216,7 +216,7 @@ impl<C: Caller> Jobs<C> {
 }
 
 /// Its deadline or its nonce has passed.
-fn is_decided(chain: &Chain, intent: &Placed) -> bool {
+fn is_decided(chain: &ChainView, intent: &Placed) -> bool {
     let (account, nonce) = &intent.slot;
     intent.deadline <= chain.tip().clock_ms
         || (chain.accounts.get(account)).is_some_and(|state| *nonce <= state.nonce)

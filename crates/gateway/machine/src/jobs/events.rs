@@ -7,7 +7,7 @@ use tally_protocol::{Outcome, Rejection};
 
 use super::{
     Ending, JobId, Jobs, Verdicts,
-    job::{Account, Footing, Order, Promise, Proof, Source, Stage, Vetting},
+    job::{Account, Ancestry, Order, Promise, Proof, Source, Stage, Vetting},
     keeping::ADOPTED,
     look_up,
     rules::spoiled,
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Block, Caller, Output, Receipts, Waits,
-    chain::Chain,
+    chain::ChainView,
     limits::{ATTEMPTS, LONGEST_JOB, RECEIPT_GROUP, REFUSALS_OF_ADOPTED},
     offers::millis,
     outbox::Outbox,
@@ -27,7 +27,7 @@ use crate::{
 const FETCHED: usize = 64;
 
 impl<C: Caller> Jobs<C> {
-    pub fn pool_event(&mut self, chain: &Chain, out: &mut Outbox<C>, event: Event) {
+    pub fn pool_event(&mut self, chain: &ChainView, out: &mut Outbox<C>, event: Event) {
         let (Event::Queued { job, .. }
         | Event::Checked { job }
         | Event::Proved { job, .. }
@@ -80,7 +80,7 @@ impl<C: Caller> Jobs<C> {
             Event::Refused { refusal, .. } => {
                 // The pool has forgotten it, so there is nothing to withdraw.
                 job.stage = Stage::waiting(None, None);
-                if let Source::Witness(witness) = &mut job.source {
+                if let Source::SealedWitness(witness) = &mut job.source {
                     witness.ticket = refusal.ticket.clone();
                 }
                 job.has_lapsed |= refusal.cause == pool::Cause::OutOfTime;
@@ -122,7 +122,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Without a chain no job moves, and only the core is given back.
-    pub fn verified(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>, verdicts: Verdicts) {
+    pub fn verified(&mut self, chain: Option<&ChainView>, out: &mut Outbox<C>, verdicts: Verdicts) {
         self.verifying.finished();
         self.table.fetch(verdicts.0.iter().map(|(id, _)| *id));
         let slots = (verdicts.0.iter()).filter_map(|(id, _)| Some(self.table.get(*id)?.slot()));
@@ -166,7 +166,7 @@ impl<C: Caller> Jobs<C> {
 
     pub fn replica_answered(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         id: JobId,
         reply: ReplyBody,
@@ -192,7 +192,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// `chain` has the block. Returns how many of its transactions came from other gateways.
-    pub fn settle(&mut self, chain: &Chain, out: &mut Outbox<C>, block: &Block) -> usize {
+    pub fn settle(&mut self, chain: &ChainView, out: &mut Outbox<C>, block: &Block) -> usize {
         let distance = self.admission.distance_to_log;
         let mut receipts = Receipts::of(block, distance);
         let mut foreign = block.header.transaction_count as usize;
@@ -210,7 +210,7 @@ impl<C: Caller> Jobs<C> {
                     continue;
                 }
                 // Its children are marked below, with every other job of the next nonce.
-                self.table[id].footing = Footing::NONE;
+                self.table[id].ancestry = Ancestry::NONE;
                 let mut job = self.remove(out, id).expect("it was just read");
                 foreign -= usize::from(job.is_sent());
                 if std::mem::take(&mut is_first) {
@@ -272,7 +272,7 @@ impl<C: Caller> Jobs<C> {
     /// The copy that was rejected may have been another gateway's, with another proof.
     fn rejected(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         id: JobId,
         why: Rejection,

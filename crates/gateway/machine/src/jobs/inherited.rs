@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     Caller,
-    chain::Chain,
+    chain::ChainView,
     limits::{DEBT_REVIEW_PERIOD, LONGEST_JOB},
     outbox::Outbox,
     placed::Slot,
@@ -40,7 +40,7 @@ impl Inherited {
 }
 
 impl<C: Caller> Jobs<C> {
-    pub fn inherit(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+    pub fn inherit(&mut self, chain: &ChainView, out: &mut Outbox<C>) {
         let (now, ms) = (out.now, |ms: u32| Duration::from_millis(ms.into()));
         // A job may have been written again with more patience.
         for segment in std::mem::take(&mut self.inherited.segments)
@@ -84,7 +84,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Whether the job could take the nonce of such a promise.
-    pub(super) fn yields_to_inherited(&self, chain: &Chain, job: &Job<C>) -> bool {
+    pub(super) fn yields_to_inherited(&self, chain: &ChainView, job: &Job<C>) -> bool {
         let Inherited {
             slots,
             others_have_some,

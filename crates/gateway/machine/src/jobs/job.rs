@@ -12,7 +12,7 @@ use tally_timing::PROOF;
 use super::Unverified;
 use crate::{
     Client,
-    chain::Chain,
+    chain::ChainView,
     limits::{ACCEPT_AFTER, JOB_OVERHEAD_BYTES, ORDER_AGAIN, TICK},
     outbox::Asker,
     placed::{Placed, Slot},
@@ -20,18 +20,18 @@ use crate::{
 
 /// What the sender gave besides the intent.
 pub(crate) enum Source {
-    Witness(Box<Witness>),
+    SealedWitness(Box<SealedWitness>),
     Proof(Reference, Bytes),
 }
 
-pub(crate) struct Witness {
+pub(crate) struct SealedWitness {
     pub sealed: Bytes,
     pub anchor_height: Option<u64>,
     pub ticket: Bytes,
     pub own_proof_ms: u32,
 }
 
-impl Witness {
+impl SealedWitness {
     pub fn own_proof(&self) -> Option<Duration> {
         (self.own_proof_ms > 0).then(|| Duration::from_millis(self.own_proof_ms.into()))
     }
@@ -150,7 +150,7 @@ pub(crate) enum Lineage {
 
 /// What a job and its ancestors in the table give a child to stand on.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Footing {
+pub(crate) struct Ancestry {
     pub lineage: Lineage,
     /// None of them waits for its first proof or for a control to be lifted, so a child's proof
     /// would not have to wait long.
@@ -162,7 +162,7 @@ pub(crate) struct Footing {
     pub is_in_time: bool,
 }
 
-impl Footing {
+impl Ancestry {
     pub const NONE: Self = Self {
         lineage: Lineage::Broken,
         is_moving: false,
@@ -231,7 +231,7 @@ pub(crate) struct Job<C> {
     /// Its sender heard that it is queued, when only its reservation was missing.
     pub owes_accepted: bool,
     /// What its children stand on.
-    pub footing: Footing,
+    pub ancestry: Ancestry,
     /// A kernel or a proof has shown that the owner signed it.
     pub is_owners: bool,
     /// It came with a sound [`Pass`](tally_api::Pass).
@@ -270,7 +270,7 @@ impl<C> Job<C> {
         came_at: u64,
     ) -> Self {
         let witness_bytes = match &source {
-            Source::Witness(witness) => witness.sealed.len(),
+            Source::SealedWitness(witness) => witness.sealed.len(),
             Source::Proof(..) => 0,
         };
         Self {
@@ -280,7 +280,7 @@ impl<C> Job<C> {
             source,
             stage: Stage::waiting(None, None),
             account: Account::Unknown,
-            footing: Footing::NONE,
+            ancestry: Ancestry::NONE,
             is_owners: false,
             has_pass: false,
             was_doubted: false,
@@ -306,9 +306,9 @@ impl<C> Job<C> {
         self.intent.slot
     }
 
-    pub fn witness(&self) -> Option<&Witness> {
+    pub fn witness(&self) -> Option<&SealedWitness> {
         match &self.source {
-            Source::Witness(witness) => Some(witness),
+            Source::SealedWitness(witness) => Some(witness),
             Source::Proof(..) => None,
         }
     }
@@ -316,7 +316,7 @@ impl<C> Job<C> {
     /// Once it has left `Stage::Waiting`.
     pub fn allowance(&self) -> Allowance {
         match self.source {
-            Source::Witness(_) => Allowance::Witnesses,
+            Source::SealedWitness(_) => Allowance::Witnesses,
             Source::Proof(..) => Allowance::Submits,
         }
     }
@@ -355,12 +355,12 @@ impl<C> Job<C> {
 
     /// No proof is spent on what may be a stranger's child. Nor is a second one while the ancestors
     /// stand still: it would expire as the first did, and take a slot that they need.
-    pub fn must_be_held(&self, parents: Footing) -> bool {
+    pub fn must_be_held(&self, parents: Ancestry) -> bool {
         parents.lineage < Lineage::Owners || (self.was_proved && !parents.is_moving)
     }
 
     /// What its children stand on, given what it stands on itself.
-    pub fn footing_on(&self, parents: Footing, is_contested: bool, is_in_time: bool) -> Footing {
+    pub fn ancestry_on(&self, parents: Ancestry, is_contested: bool, is_in_time: bool) -> Ancestry {
         let lineage = match self.stage {
             _ if self.is_sent() && !self.was_stopped => Lineage::Sent,
             _ if self.is_owners => Lineage::Owners,
@@ -369,7 +369,7 @@ impl<C> Job<C> {
         };
         // Second proofs keep their early places, so a chain's are made side by side.
         let is_proved = self.proof().is_some() || (self.was_proved && self.has_started());
-        Footing {
+        Ancestry {
             lineage: lineage.min(parents.lineage),
             is_moving: parents.is_moving && is_proved && !self.was_stopped,
             is_sure: parents.is_sure && self.is_owners && self.witness().is_some() && !is_contested,
@@ -437,7 +437,7 @@ impl<C> Job<C> {
 
     pub fn reference(&self) -> Option<&Reference> {
         match &self.source {
-            Source::Witness(_) => self.proof().map(|proof| &proof.reference),
+            Source::SealedWitness(_) => self.proof().map(|proof| &proof.reference),
             Source::Proof(reference, _) => Some(reference),
         }
     }
@@ -476,19 +476,19 @@ impl<C> Job<C> {
     }
 
     /// Until its deadline or the end of its patience, whichever is first.
-    pub fn time_left(&self, chain: &Chain, now: Instant) -> Duration {
+    pub fn time_left(&self, chain: &ChainView, now: Instant) -> Duration {
         let to_deadline = chain.time_until(now, self.intent.deadline);
         to_deadline.min(self.patience_ends.duration_since(now))
     }
 
     /// The same moment, on the chain clock.
-    pub fn ends_at(&self, chain: &Chain, now: Instant) -> u64 {
+    pub fn ends_at(&self, chain: &ChainView, now: Instant) -> u64 {
         let patience_ms = (self.patience_ends - now).as_millis() as u64;
         (self.intent.deadline).min(chain.clock_ms(now).saturating_add(patience_ms))
     }
 
     /// Whether to make an order about it now, since the last has had its time or fell short. That is then noted.
-    pub fn orders_now(&mut self, chain: &Chain, now: Instant) -> bool {
+    pub fn orders_now(&mut self, chain: &ChainView, now: Instant) -> bool {
         let ends = self.ends_at(chain, now);
         let is_due = (self.ordered)
             .is_none_or(|(at, until)| now >= at + ORDER_AGAIN || !lasts_until(until, ends));
@@ -516,7 +516,7 @@ impl<C> Job<C> {
     pub fn covers(&self, new: &Self) -> bool {
         self.intent.id() == new.intent.id()
             && match (&self.source, &new.source) {
-                (Source::Witness(ours), Source::Witness(theirs)) => {
+                (Source::SealedWitness(ours), Source::SealedWitness(theirs)) => {
                     self.is_owners
                         || (ours.sealed == theirs.sealed
                             && ours.anchor_height == theirs.anchor_height)

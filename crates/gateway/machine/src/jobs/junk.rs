@@ -10,10 +10,10 @@ use tally_api::{Cause, Refusal};
 use super::{Ending, JobId, Jobs};
 use crate::{
     Caller, Client,
-    budget::Budget,
-    chain::Chain,
+    chain::ChainView,
     limits::{BUDGET_BURST, JUNK_COST, JUNK_PAUSE},
     outbox::Outbox,
+    rate_limit::RateLimit,
 };
 
 /// A purge looks at every job, so with this pause it takes under a tenth of the time.
@@ -27,7 +27,7 @@ const CONNECTIONS: Client = Client::Connection(u64::MAX - 2);
 
 #[derive(Default)]
 pub(super) struct Junk {
-    pub budget: Budget,
+    pub budget: RateLimit,
     /// Those that a bad job has taken past their allowance since the last purge.
     offenders: HashSet<Client>,
     next_purge: Option<Instant>,
@@ -94,7 +94,7 @@ fn too_much_junk(client: Client) -> Refusal {
 }
 
 impl<C: Caller> Jobs<C> {
-    pub(super) fn purge_junk(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+    pub(super) fn purge_junk(&mut self, chain: &ChainView, out: &mut Outbox<C>) {
         if self.junk.offenders.is_empty() || self.junk.next_purge > Some(out.now) {
             return;
         }

@@ -16,14 +16,14 @@ use tally_protocol::{Intent, Order, Reservation, Reserve, Run};
 
 use super::{
     Ending, JobId, Jobs,
-    job::{Job, Promise, Source, Witness},
+    job::{Job, Promise, SealedWitness, Source},
     pool_id,
     rules::{less_margin, time_for_pool},
 };
 use crate::{
     Caller, Client, Output,
     accounts::AccountKey,
-    chain::Chain,
+    chain::ChainView,
     limits::{
         ACCEPT_AFTER, ADOPTED_AT_ONCE, ADOPTION_PERIOD, DEBT_REVIEW_PERIOD, FETCHED_AT_ONCE,
         JOB_BYTES,
@@ -85,7 +85,7 @@ impl Keeping {
         self.debts.len() + self.awaited.len()
     }
 
-    fn kept<'a>(&self, chain: &'a Chain, slot: &Slot) -> Option<&'a Reservation> {
+    fn kept<'a>(&self, chain: &'a ChainView, slot: &Slot) -> Option<&'a Reservation> {
         (chain.accounts.reservation(slot)).filter(|it| it.keeper == self.run)
     }
 
@@ -117,7 +117,7 @@ impl Keeping {
 
 impl<C: Caller> Jobs<C> {
     /// A replica says that this run may keep a reservation of the account.
-    pub fn may_keep(&mut self, chain: &Chain, out: &mut Outbox<C>, account: AccountKey) {
+    pub fn may_keep(&mut self, chain: &ChainView, out: &mut Outbox<C>, account: AccountKey) {
         if chain.accounts.get(&account).is_some() {
             self.reservations_came(chain, out, account);
         } else if self.keeping.awaited.insert(account) {
@@ -126,7 +126,12 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// The account has its first row, or its reservations have changed.
-    pub fn reservations_came(&mut self, chain: &Chain, out: &mut Outbox<C>, account: AccountKey) {
+    pub fn reservations_came(
+        &mut self,
+        chain: &ChainView,
+        out: &mut Outbox<C>,
+        account: AccountKey,
+    ) {
         self.keep_all(chain, out, account, Debt::Fetch);
         if self.keeping.awaited.remove(&account) {
             out.watches.accounts.release(out.now, account);
@@ -142,14 +147,20 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Call it once no job is between leaving the table and coming back.
-    pub(super) fn keep_those_that_left(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+    pub(super) fn keep_those_that_left(&mut self, chain: &ChainView, out: &mut Outbox<C>) {
         while let Some(account) = self.keeping.left.pop() {
             self.keep_all(chain, out, account, Debt::Rests);
         }
     }
 
     /// Gives each reservation that it keeps of the account a promised job, or else a `debt`.
-    fn keep_all(&mut self, chain: &Chain, out: &mut Outbox<C>, account: AccountKey, debt: Debt) {
+    fn keep_all(
+        &mut self,
+        chain: &ChainView,
+        out: &mut Outbox<C>,
+        account: AccountKey,
+        debt: Debt,
+    ) {
         let mut needed_by = u64::MAX;
         for it in chain.accounts.reservations(&account).iter().rev() {
             let (slot, promise) = ((account, it.nonce), Promise::kept(it.until, needed_by));
@@ -174,7 +185,7 @@ impl<C: Caller> Jobs<C> {
 
     fn promise(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         id: JobId,
         reservation: &Reservation,
@@ -204,7 +215,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// A reserved child needs its ancestors' proofs in its own time.
-    pub(super) fn tell_of_promise(&self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
+    pub(super) fn tell_of_promise(&self, chain: &ChainView, out: &mut Outbox<C>, id: JobId) {
         let (job, margin) = (&self.table[id], self.margin.extra());
         let needed_in = job.needed_by().map(|it| chain.time_until(out.now, it));
         out.commands.push(Command::Promise {
@@ -216,7 +227,7 @@ impl<C: Caller> Jobs<C> {
 
     /// A job whose reservation has ended goes on as any other. So does one that another gateway has
     /// adopted, unless it would only cost a second proof.
-    pub(super) fn check_still_kept(&mut self, chain: &Chain, id: JobId) -> Result<(), Ending> {
+    pub(super) fn check_still_kept(&mut self, chain: &ChainView, id: JobId) -> Result<(), Ending> {
         let job = &mut self.table[id];
         if !job.is_promised() || chain.accounts.get(&job.slot().0).is_none() {
             return Ok(());
@@ -235,14 +246,14 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// The job can never commit, so its nonce is not to wait for it.
-    pub(super) fn release(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
+    pub(super) fn release(&mut self, chain: &ChainView, out: &mut Outbox<C>, id: JobId) {
         let intent = &self.table[id].intent;
         if chain.accounts.reserves(intent).is_some() {
             self.release_slot(chain, out, intent.slot);
         }
     }
 
-    fn release_slot(&mut self, chain: &Chain, out: &mut Outbox<C>, slot: Slot) {
+    fn release_slot(&mut self, chain: &ChainView, out: &mut Outbox<C>, slot: Slot) {
         if let Some(&Reservation { granted_at, .. }) = self.keeping.kept(chain, &slot)
             && let Some(account) = chain.accounts.reserved_id(&slot.0)
         {
@@ -256,7 +267,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Drops the debts that blocks have ended, and tries the others again.
-    pub(super) fn review_debts(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+    pub(super) fn review_debts(&mut self, chain: &ChainView, out: &mut Outbox<C>) {
         if self.keeping.next_review > Some(out.now) {
             return;
         }
@@ -291,7 +302,7 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub fn fetch(&mut self, chain: &Chain, out: &mut Outbox<C>, replicas: &Replicas) {
+    pub fn fetch(&mut self, chain: &ChainView, out: &mut Outbox<C>, replicas: &Replicas) {
         let keeping = &mut self.keeping;
         if keeping.fetch.is_none() && !keeping.to_fetch.is_empty() {
             let count = keeping.to_fetch.len().min(FETCHED_AT_ONCE);
@@ -345,7 +356,7 @@ impl<C: Caller> Jobs<C> {
     /// `found` is absent if the replica did not answer.
     pub fn fetched(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         serial: u64,
         found: Option<FoundJobs>,
@@ -371,7 +382,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// The gateway that stored it had it checked. With a stolen key it may have stored anything.
-    fn reserved_job(&self, chain: &Chain, now: Instant, stored: StoredJob) -> Option<Job<C>> {
+    fn reserved_job(&self, chain: &ChainView, now: Instant, stored: StoredJob) -> Option<Job<C>> {
         let mut job = self.stored_job(chain, now, stored)?;
         let (it, intent) = (self.keeping.kept(chain, &job.slot())?, &job.intent);
         let states = [intent.old_commitment, intent.new_commitment].map(|it| Reserve::half(&it));
@@ -384,7 +395,7 @@ impl<C: Caller> Jobs<C> {
     /// With no patience yet.
     pub(super) fn stored_job(
         &self,
-        chain: &Chain,
+        chain: &ChainView,
         now: Instant,
         stored: StoredJob,
     ) -> Option<Job<C>> {
@@ -392,7 +403,7 @@ impl<C: Caller> Jobs<C> {
             &self.keyring.network(),
             Bytes::copy_from_slice(&stored.intent),
         );
-        let source = Source::Witness(Box::new(Witness {
+        let source = Source::SealedWitness(Box::new(SealedWitness {
             sealed: Bytes::copy_from_slice(&stored.sealed_witness),
             anchor_height: stored.anchor_height,
             ticket: Bytes::new(),
@@ -421,7 +432,7 @@ impl<C: Caller> Jobs<C> {
 }
 
 /// When its job first came to a gateway.
-fn place_of(chain: &Chain, now: Instant, reservation: &Reservation) -> Instant {
+fn place_of(chain: &ChainView, now: Instant, reservation: &Reservation) -> Instant {
     let waited_ms = chain.clock_ms(now).saturating_sub(reservation.asked_at);
     let waited = Duration::from_millis(waited_ms).min(crate::limits::LONGEST_JOB);
     now.checked_sub(waited).unwrap_or(now)

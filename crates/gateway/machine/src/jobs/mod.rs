@@ -63,7 +63,7 @@ use self::{
 use crate::{
     Caller, Config, Figures,
     accounts::AccountKey,
-    chain::Chain,
+    chain::ChainView,
     fitness::PoolReach,
     limits::REVIEW_PERIOD,
     outbox::{Asker, Outbox},
@@ -227,7 +227,7 @@ impl<C: Caller> Jobs<C> {
 
     /// Without the pool, the callers of unproved jobs had better prove for themselves, or go to a
     /// gateway that has it.
-    pub fn set_pool_reach(&mut self, chain: &Chain, out: &mut Outbox<C>, reach: PoolReach) {
+    pub fn set_pool_reach(&mut self, chain: &ChainView, out: &mut Outbox<C>, reach: PoolReach) {
         if std::mem::replace(&mut self.pool_reach, reach) == reach || reach == PoolReach::Reached {
             return;
         }
@@ -258,7 +258,7 @@ impl<C: Caller> Jobs<C> {
         if job.is_pooled() {
             out.commands.push(Command::Withdraw(pool_id(id)));
         }
-        if job.footing.lineage > Lineage::Broken {
+        if job.ancestry.lineage > Lineage::Broken {
             self.marked.extend(self.table.children(&job.intent));
         }
         if job.order() != Order::NotYet {
@@ -268,7 +268,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// A promised job does not end for a reason that may pass, since nobody would send it again.
-    fn end(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, ending: Ending) {
+    fn end(&mut self, chain: &ChainView, out: &mut Outbox<C>, id: JobId, ending: Ending) {
         let pause = match &ending {
             Ending::Decided => None,
             Ending::Setback => Some(Duration::ZERO),
@@ -293,7 +293,7 @@ impl<C: Caller> Jobs<C> {
         self.start_again(out, id, Some(out.now + pause.max(REVIEW_PERIOD)));
     }
 
-    fn give_up(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, ending: Ending) {
+    fn give_up(&mut self, chain: &ChainView, out: &mut Outbox<C>, id: JobId, ending: Ending) {
         let Some(job) = self.remove(out, id) else {
             return;
         };
@@ -338,7 +338,7 @@ fn no_pool(reach: PoolReach, own_proof_ms: u32) -> Option<Refusal> {
 
 /// A device that is told to prove needs a block to prove against, unless it has seen a later one.
 pub(crate) fn refuse<C: Caller>(
-    chain: &Chain,
+    chain: &ChainView,
     out: &mut Outbox<C>,
     asker: Asker<C>,
     mut refusal: Refusal,
@@ -364,7 +364,7 @@ fn pool_id(id: JobId) -> tally_pool_link::JobId {
 ///
 /// Every payment that an overload has shed asks once its deadline has passed, and relaying those would
 /// cost more than the payments did. So that one answer is given from the account's row.
-fn look_up<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: &Placed) {
+fn look_up<C: Caller>(chain: &ChainView, out: &mut Outbox<C>, asker: Asker<C>, intent: &Placed) {
     if chain.has_expired(intent) && chain.can_answer(out.now, asker.min_height) {
         let never = pb::Never {
             reason: pb::never::Reason::Expired.into(),

@@ -9,7 +9,7 @@ use tally_protocol::{Keyring, MAX_ORDERS, Order, Reserve};
 
 use crate::{
     Caller, Output,
-    chain::Chain,
+    chain::ChainView,
     limits::{
         BUNDLE_BYTES, BUNDLE_SPACING, JOB_OVERHEAD_BYTES, ORDER_WITHIN, TICK, UNORDERED_BYTES,
     },
@@ -78,7 +78,12 @@ impl Orders {
     }
 
     /// Lost races go to every replica too, so they ride along.
-    pub fn send_bundle<C: Caller>(&mut self, chain: &Chain, out: &mut Outbox<C>, keys: &Keyring) {
+    pub fn send_bundle<C: Caller>(
+        &mut self,
+        chain: &ChainView,
+        out: &mut Outbox<C>,
+        keys: &Keyring,
+    ) {
         let due = self.next_bundle(out.now, out.lost_races.has_untold());
         if due.is_none_or(|it| it > out.now) {
             return;
@@ -136,7 +141,7 @@ impl Orders {
     }
 
     /// Drops what no block could grant any more.
-    pub fn tick(&mut self, chain: &Chain) {
+    pub fn tick(&mut self, chain: &ChainView) {
         let is_late = |it: &mut (Reserve, usize)| it.0.order_by < chain.tip().clock_ms;
         while let Some((_, bytes)) = self.stored.pop_front_if(is_late) {
             self.bytes -= bytes;

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Caller,
-    chain::Chain,
+    chain::ChainView,
     fitness::PoolReach,
     limits::{ACCEPT_AFTER, SHORTEST_PROMISE, TICK},
     offers::millis,
@@ -42,7 +42,7 @@ pub enum Obstacle {
 }
 
 impl<C: Caller> Jobs<C> {
-    pub(super) fn obstacle(&self, chain: &Chain, now: Instant) -> Option<Obstacle> {
+    pub(super) fn obstacle(&self, chain: &ChainView, now: Instant) -> Option<Obstacle> {
         let obstacles = [
             (!chain.is_moving(now, &self.keyring), Obstacle::NoBlocks),
             (self.log_queue.stands(now), Obstacle::LogQueue),
@@ -56,7 +56,7 @@ impl<C: Caller> Jobs<C> {
     /// With the time for which one or another has stood.
     pub fn lasting_obstacle(
         &self,
-        chain: Option<&Chain>,
+        chain: Option<&ChainView>,
         now: Instant,
     ) -> Option<(Obstacle, Duration)> {
         let obstacle = chain.map_or(Some(Obstacle::NoBlocks), |it| self.obstacle(it, now))?;
@@ -64,7 +64,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Answers the callers who are not to wait for the receipt, as far as they can be.
-    pub(super) fn accept(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
+    pub(super) fn accept(&mut self, chain: &ChainView, out: &mut Outbox<C>, id: JobId) {
         let (now, Some(job)) = (out.now, self.table.get(id)) else {
             return;
         };
@@ -88,11 +88,12 @@ impl<C: Caller> Jobs<C> {
         let is_open =
             is_undecided || (job.account == Account::Awaited && out.watches.are_late(now));
         // The kernel's checks come first, so that a phone which leaves misses no refusal.
-        let is_owners = job.footing.lineage >= Lineage::Owners && is_open;
+        let is_owners = job.ancestry.lineage >= Lineage::Owners && is_open;
         let is_checked =
-            is_owners && is_undecided && job.footing.is_sure && !self.is_contested(chain, job);
+            is_owners && is_undecided && job.ancestry.is_sure && !self.is_contested(chain, job);
         let is_wait_known = job.is_promised() || !job.may_be_quoted_soon(now);
-        let is_in_time = is_wait_known && job.footing.is_in_time && self.is_in_time(chain, now, id);
+        let is_in_time =
+            is_wait_known && job.ancestry.is_in_time && self.is_in_time(chain, now, id);
         let is_reserved = is_reserved(chain, now, job);
         // A claim may have to yield to a payment, so it is reserved only with one that is built on it.
         let is_lone_claim = job.intent.is_claim && !is_reserved;
@@ -143,7 +144,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Whether its own proof and its ancestors' should come well within its time.
-    pub(super) fn is_in_time(&self, chain: &Chain, now: Instant, id: JobId) -> bool {
+    pub(super) fn is_in_time(&self, chain: &ChainView, now: Instant, id: JobId) -> bool {
         let job = &self.table[id];
         let most = longest_promise((job.time_left(chain, now)).saturating_sub(self.margin.extra()));
         let fits =
@@ -166,7 +167,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Whether its reservation would be of use, and the ledger has no standing reason to refuse it.
-    fn may_reserve(&self, chain: &Chain, now: Instant, id: JobId) -> bool {
+    fn may_reserve(&self, chain: &ChainView, now: Instant, id: JobId) -> bool {
         let (account, nonce) = self.table[id].slot();
         let depth = (chain.accounts.get(&account)).map_or(u64::MAX, |it| nonce - it.nonce);
         chain.time_until(now, self.table[id].intent.deadline) > SHORTEST_PROMISE
@@ -178,7 +179,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// It cannot commit without its ancestors, so they are reserved with it.
-    fn reserve(&mut self, chain: &Chain, now: Instant, id: JobId) {
+    fn reserve(&mut self, chain: &ChainView, now: Instant, id: JobId) {
         let line = self.line(id).filter(|it| {
             let job = &self.table[*it];
             job.is_owners && !is_reserved(chain, now, job)
@@ -217,7 +218,7 @@ impl<C: Caller> Jobs<C> {
 }
 
 /// For as long as its callers want it, or all but a moment.
-fn is_reserved<C>(chain: &Chain, now: Instant, job: &Job<C>) -> bool {
+fn is_reserved<C>(chain: &ChainView, now: Instant, job: &Job<C>) -> bool {
     (chain.accounts.reserves(&job.intent))
         .is_some_and(|it| lasts_until(it.until, job.ends_at(chain, now)))
 }
@@ -227,7 +228,7 @@ fn checked_at(came_at: u64) -> u64 {
     came_at.saturating_sub(STALE_BLOCKS)
 }
 
-fn is_by_the_rules(chain: &Chain, came_at: u64) -> bool {
+fn is_by_the_rules(chain: &ChainView, came_at: u64) -> bool {
     let replaced = chain.requirements.former_rulebooks.last();
     replaced.is_none_or(|(_, at)| checked_at(came_at) >= *at)
 }
@@ -242,7 +243,7 @@ fn still_queued(wait: Duration) -> Refusal {
     }
 }
 
-fn tell_accepted<C: Caller>(chain: &Chain, out: &mut Outbox<C>, job: &Job<C>, asker: Asker<C>) {
+fn tell_accepted<C: Caller>(chain: &ChainView, out: &mut Outbox<C>, job: &Job<C>, asker: Asker<C>) {
     if asker.min_height > chain.height() {
         return look_up(chain, out, asker, &job.intent);
     }

@@ -10,7 +10,7 @@ use tally_api::{Cause, Refusal};
 use super::{Ending, JobId, Jobs, admission::Load, job::Job, rivals::is_held_back, rules::spoiled};
 use crate::{
     Caller,
-    chain::Chain,
+    chain::ChainView,
     limits::{ORPHAN_WAIT, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD, TICK},
     outbox::Outbox,
 };
@@ -27,7 +27,7 @@ pub(crate) enum Blocks {
 }
 
 impl<C: Caller> Jobs<C> {
-    pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, blocks: Blocks) {
+    pub fn tick(&mut self, chain: &ChainView, out: &mut Outbox<C>, blocks: Blocks) {
         let now = out.now;
         self.blocks = blocks;
         self.marked.extend(self.next_tick.drain(..));
@@ -79,7 +79,7 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
+    fn review(&mut self, chain: &ChainView, out: &mut Outbox<C>, id: JobId) {
         let (now, Some(job)) = (out.now, self.table.get_mut(id)) else {
             return;
         };
@@ -99,7 +99,8 @@ impl<C: Caller> Jobs<C> {
         }
         // Nothing else shows that time alone has changed its chances.
         let is_unsure = job.is_owners
-            && (!job.footing.is_sure || job.footing.is_in_time != self.is_in_time(chain, now, id));
+            && (!job.ancestry.is_sure
+                || job.ancestry.is_in_time != self.is_in_time(chain, now, id));
         if waits
             || is_unsure
             || job.intent.deadline <= chain.tip().clock_ms

@@ -11,20 +11,20 @@ use tally_protocol::{Order as LedgerOrder, Rejection, Reservation, Reserve};
 
 use super::{
     Ending, JobId, Jobs,
-    job::{Footing, Job, Lineage, Order, Stage, lasts_until},
+    job::{Ancestry, Job, Lineage, Order, Stage, lasts_until},
 };
-use crate::{Caller, chain::Chain, outbox::Outbox, placed::Placed};
+use crate::{Caller, chain::ChainView, outbox::Outbox, placed::Placed};
 
 /// Wallets up to 0.6.0 give a change of keys minutes, and give a void and a cancel alike an hour.
 const LONGEST_CHANGE_OF_KEYS_MS: u64 = 30 * 60 * 1000;
 
 impl<C: Caller> Jobs<C> {
-    pub(super) fn has_reserved_rival(&self, chain: &Chain, job: &Job<C>) -> bool {
+    pub(super) fn has_reserved_rival(&self, chain: &ChainView, job: &Job<C>) -> bool {
         (chain.accounts.reservation(&job.slot())).is_some_and(|it| it.intent != job.intent.id())
     }
 
     /// Whether another intent may take its nonce. One that is still being checked may be the owner's too.
-    pub(super) fn is_contested(&self, chain: &Chain, job: &Job<C>) -> bool {
+    pub(super) fn is_contested(&self, chain: &ChainView, job: &Job<C>) -> bool {
         let may_win = |it: &Job<C>| {
             it.intent.id() != job.intent.id()
                 && (it.is_owners || !it.is_waiting())
@@ -42,7 +42,7 @@ impl<C: Caller> Jobs<C> {
     /// Nothing is spent on it but the kernel's check, by which an owner contests a stolen key's chain.
     pub(super) fn hold_back(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         id: JobId,
     ) -> Result<(), Ending> {
@@ -67,32 +67,32 @@ impl<C: Caller> Jobs<C> {
             }
             _ => {}
         }
-        self.set_footing(chain, now, id, Footing::NONE);
+        self.set_ancestry(chain, now, id, Ancestry::NONE);
         self.accept(chain, out, id);
         Ok(())
     }
 }
 
 /// Only on arrival, so that waiting does not turn a void into a change of keys.
-pub(super) fn guess_if_asked_for(chain: &Chain, intent: &mut Placed) {
+pub(super) fn guess_if_asked_for(chain: &ChainView, intent: &mut Placed) {
     let time_left_ms = intent.deadline.saturating_sub(chain.tip().clock_ms);
     (intent.is_cancel).get_or_insert(time_left_ms <= LONGEST_CHANGE_OF_KEYS_MS);
 }
 
 /// Until then the gateway cannot tell whether its proof would pass a reservation that it came before.
-pub(super) fn has_seen_its_reference<C>(chain: &Chain, job: &Job<C>) -> bool {
+pub(super) fn has_seen_its_reference<C>(chain: &ChainView, job: &Job<C>) -> bool {
     !job.intent.may_pass_reservation()
         || job.reference().map(|it| it.height) <= Some(chain.height())
 }
 
 /// Another intent's, which builds on the same state.
-fn reserved_rival<'a, C>(chain: &'a Chain, job: &Job<C>) -> Option<&'a Reservation> {
+fn reserved_rival<'a, C>(chain: &'a ChainView, job: &Job<C>) -> Option<&'a Reservation> {
     chain.accounts.reservation(&job.slot()).filter(|it| {
         it.intent != job.intent.id() && it.old == Reserve::half(&job.intent.old_commitment)
     })
 }
 
-pub(super) fn is_held_back<C>(chain: &Chain, job: &Job<C>) -> bool {
+pub(super) fn is_held_back<C>(chain: &ChainView, job: &Job<C>) -> bool {
     reserved_rival(chain, job).is_some_and(|it| !(job.came_after(it) && is_asked_for(job)))
 }
 
@@ -103,17 +103,21 @@ fn is_asked_for<C>(job: &Job<C>) -> bool {
 }
 
 /// Why a job that may pass a reservation needs a newer proof to do so, if it does.
-pub(super) fn predates_reservation<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
+pub(super) fn predates_reservation<C>(chain: &ChainView, job: &Job<C>) -> Option<Refusal> {
     let (reservation, reference) = reserved_rival(chain, job).zip(job.reference())?;
     (reference.height < reservation.granted_at && !job.is_sent() && !is_held_back(chain, job))
         .then(|| Refusal::new(Cause::StaleReference, Rejection::Reserved))
 }
 
 /// What a job stands on if its parent is reserved, whichever gateway has that.
-pub(super) fn reserved_parent<C>(chain: &Chain, now: Instant, job: &Job<C>) -> Option<Footing> {
+pub(super) fn reserved_parent<C>(
+    chain: &ChainView,
+    now: Instant,
+    job: &Job<C>,
+) -> Option<Ancestry> {
     let (account, nonce) = job.slot();
     let parent = chain.accounts.reservation(&(account, nonce - 1))?;
-    (parent.new == Reserve::half(&job.intent.old_commitment)).then_some(Footing {
+    (parent.new == Reserve::half(&job.intent.old_commitment)).then_some(Ancestry {
         lineage: Lineage::Owners,
         is_moving: false,
         is_sure: true,

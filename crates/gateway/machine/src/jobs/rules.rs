@@ -12,7 +12,7 @@ use tally_timing::PROOF;
 
 use super::{
     Ending, JobId, Jobs,
-    job::{Account, Footing, Job, Lineage, Order, Proof, Source, Stage, Vetting},
+    job::{Account, Ancestry, Job, Lineage, Order, Proof, Source, Stage, Vetting},
     outcome_of, pool_id,
     rivals::{has_seen_its_reference, is_held_back, predates_reservation, reserved_parent},
     suspects::{refusal_for, sure_rejection},
@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Caller,
-    chain::Chain,
+    chain::ChainView,
     limits::{ATTEMPTS, SMALLEST_FULL_BATCH_BYTES},
     outbox::{Outbox, Purpose},
 };
@@ -28,7 +28,7 @@ use crate::{
 enum Ground {
     /// The account's state itself.
     Next,
-    On(Footing),
+    On(Ancestry),
     /// The account has passed its nonce, or reached it in another state.
     Gone,
     /// The account has no row yet.
@@ -36,7 +36,7 @@ enum Ground {
 }
 
 impl<C: Caller> Jobs<C> {
-    pub fn advance(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+    pub fn advance(&mut self, chain: &ChainView, out: &mut Outbox<C>) {
         self.purge_junk(chain, out);
         while let Some(id) = self.marked.pop_front().or_else(|| {
             self.keep_those_that_left(chain, out);
@@ -65,7 +65,7 @@ impl<C: Caller> Jobs<C> {
         Ok(())
     }
 
-    fn ground(&self, chain: &Chain, now: Instant, job: &Job<C>) -> Ground {
+    fn ground(&self, chain: &ChainView, now: Instant, job: &Job<C>) -> Ground {
         if job.account == Account::Extended {
             return Ground::Next;
         }
@@ -80,27 +80,27 @@ impl<C: Caller> Jobs<C> {
                 }
             }
             Some(_) => {
-                let footings = [self.parents_footing(job), reserved_parent(chain, now, job)];
-                let best = footings.into_iter().flatten().reduce(Footing::or);
-                Ground::On(best.unwrap_or(Footing::NONE))
+                let ancestrys = [self.parents_ancestry(job), reserved_parent(chain, now, job)];
+                let best = ancestrys.into_iter().flatten().reduce(Ancestry::or);
+                Ground::On(best.unwrap_or(Ancestry::NONE))
             }
         }
     }
 
-    fn parents_footing(&self, job: &Job<C>) -> Option<Footing> {
+    fn parents_ancestry(&self, job: &Job<C>) -> Option<Ancestry> {
         let parents = self.table.parents(&job.intent);
-        parents.map(|(_, it)| it.footing).reduce(Footing::or)
+        parents.map(|(_, it)| it.ancestry).reduce(Ancestry::or)
     }
 
     /// Its parent is neither in the table nor in a block, and the tip is fresh enough to show that.
-    pub(super) fn is_orphan(&self, chain: &Chain, now: Instant, job: &Job<C>) -> bool {
+    pub(super) fn is_orphan(&self, chain: &ChainView, now: Instant, job: &Job<C>) -> bool {
         !job.is_resting(now)
             && chain.can_answer(now, 0)
-            && matches!(self.ground(chain, now, job), Ground::On(Footing::NONE))
+            && matches!(self.ground(chain, now, job), Ground::On(Ancestry::NONE))
             && self.table.parents(&job.intent).next().is_none()
     }
 
-    fn step(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) -> Result<(), Ending> {
+    fn step(&mut self, chain: &ChainView, out: &mut Outbox<C>, id: JobId) -> Result<(), Ending> {
         self.check_still_kept(chain, id)?;
         let job = &self.table[id];
         if job.intent.deadline <= chain.tip().clock_ms {
@@ -111,10 +111,10 @@ impl<C: Caller> Jobs<C> {
         }
         let ground = self.ground(chain, out.now, job);
         let job = &mut self.table[id];
-        let footing = match ground {
+        let ancestry = match ground {
             Ground::Next => {
                 job.account = Account::Extended;
-                Footing::FIRM
+                Ancestry::FIRM
             }
             Ground::Unknown => {
                 job.account = Account::Awaited;
@@ -123,19 +123,19 @@ impl<C: Caller> Jobs<C> {
                     self.next_tick.push(id);
                     return Ok(());
                 }
-                let footing = self.parents_footing(&self.table[id]);
-                match footing.unwrap_or(Footing::FIRM) {
+                let ancestry = self.parents_ancestry(&self.table[id]);
+                match ancestry.unwrap_or(Ancestry::FIRM) {
                     it if it.lineage > Lineage::Broken => it.blind(),
                     _ => return Ok(()),
                 }
             }
-            Ground::On(footing) if footing.lineage > Lineage::Broken => footing,
-            Ground::On(_) if job.footing.lineage == Lineage::Broken => return Ok(()),
+            Ground::On(ancestry) if ancestry.lineage > Lineage::Broken => ancestry,
+            Ground::On(_) if job.ancestry.lineage == Lineage::Broken => return Ok(()),
             // A child dies with its parent.
             Ground::Gone | Ground::On(_) => return Err(Ending::Decided),
         };
         let job = &self.table[id];
-        let (parents, must_be_held) = (footing.lineage, job.must_be_held(footing));
+        let (parents, must_be_held) = (ancestry.lineage, job.must_be_held(ancestry));
         if let Some(refusal) = spoiled(chain, job).or_else(|| predates_reservation(chain, job)) {
             return self.prove_again(out, id, refusal);
         }
@@ -184,7 +184,7 @@ impl<C: Caller> Jobs<C> {
                 self.have_checked(out, rival);
             }
         }
-        self.set_footing(chain, out.now, id, footing);
+        self.set_ancestry(chain, out.now, id, ancestry);
         if parents == Lineage::Owners && self.table[id].is_owners {
             self.lift_parents(out, id);
         }
@@ -219,12 +219,18 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub(super) fn set_footing(&mut self, chain: &Chain, now: Instant, id: JobId, parents: Footing) {
+    pub(super) fn set_ancestry(
+        &mut self,
+        chain: &ChainView,
+        now: Instant,
+        id: JobId,
+        parents: Ancestry,
+    ) {
         let is_contested = self.is_contested(chain, &self.table[id]);
         let is_in_time = self.is_in_time(chain, now, id);
         let job = &mut self.table[id];
-        let footing = job.footing_on(parents, is_contested, is_in_time);
-        if std::mem::replace(&mut job.footing, footing) != footing {
+        let ancestry = job.ancestry_on(parents, is_contested, is_in_time);
+        if std::mem::replace(&mut job.ancestry, ancestry) != ancestry {
             (self.marked).extend(self.table.children(&self.table[id].intent));
         }
     }
@@ -232,7 +238,7 @@ impl<C: Caller> Jobs<C> {
     /// The job leads on from its account, and nothing has been spent on it yet.
     pub(super) fn start(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         id: JobId,
         is_held: bool,
@@ -277,7 +283,7 @@ impl<C: Caller> Jobs<C> {
         self.table.charge(id, Some(allowance));
         let job = &mut self.table[id];
         let witness = match job.source {
-            Source::Witness(ref witness) => witness,
+            Source::SealedWitness(ref witness) => witness,
             Source::Proof(reference, _) => {
                 job.stage = Stage::Verifying {
                     proof: Proof {
@@ -363,8 +369,8 @@ impl<C: Caller> Jobs<C> {
         let mut job = self.remove(out, id).expect("it was just read");
         job.was_proved |= job.proof().is_some();
         job.stage = Stage::waiting(None, not_before);
-        job.footing.lineage = job.footing.lineage.min(Lineage::Owners);
-        job.footing.is_moving = false;
+        job.ancestry.lineage = job.ancestry.lineage.min(Lineage::Owners);
+        job.ancestry.is_moving = false;
         if job.account == Account::Awaited {
             job.account = Account::Unknown;
         }
@@ -374,7 +380,7 @@ impl<C: Caller> Jobs<C> {
     /// The next batch, with parents before their children. Large jobs keep to the `spare` part of the `room`.
     pub fn next_batch(
         &mut self,
-        chain: &Chain,
+        chain: &ChainView,
         out: &mut Outbox<C>,
         [room, spare]: [usize; 2],
         batcher: &Batcher,
@@ -406,13 +412,13 @@ impl<C: Caller> Jobs<C> {
                 self.table.set_sent(id, out.now);
                 // Its parent has been sent too, and may still lose to a rival.
                 let parents = match self.ground(chain, out.now, &self.table[id]) {
-                    Ground::On(Footing { is_sure, .. }) => Footing {
+                    Ground::On(Ancestry { is_sure, .. }) => Ancestry {
                         is_sure,
-                        ..Footing::FIRM
+                        ..Ancestry::FIRM
                     },
-                    _ => Footing::FIRM,
+                    _ => Ancestry::FIRM,
                 };
-                self.set_footing(chain, out.now, id, parents);
+                self.set_ancestry(chain, out.now, id, parents);
             }
             self.advance(chain, out);
         }
@@ -432,7 +438,7 @@ impl<C: Caller> Jobs<C> {
 /// A job's first try always gets half of its time, so that a figure which is too high cannot shut
 /// out the jobs that would correct it.
 pub(super) fn time_for_pool<C>(
-    chain: &Chain,
+    chain: &ChainView,
     now: Instant,
     job: &Job<C>,
     margin: Duration,
@@ -449,7 +455,7 @@ pub(super) fn less_margin(left: Duration, margin: Duration) -> Duration {
 }
 
 /// Why no later block can take the job's proof, if none can.
-pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
+pub(super) fn spoiled<C>(chain: &ChainView, job: &Job<C>) -> Option<Refusal> {
     if chain.is_stale(job.reference()?) {
         let why = "its reference block is too old, or is not in this chain";
         return Some(Refusal::new(Cause::StaleReference, why));

@@ -13,7 +13,7 @@ use tally_protocol::{IntentId, Keyring, Rejection, Supply};
 use super::job::{Account, Job};
 use crate::{
     accounts::AccountKey,
-    chain::Chain,
+    chain::ChainView,
     limits::{CLOSE_CALL, CLOSE_CALLS_LOST, SUSPECTS, SUSPICION},
     placed::Placed,
 };
@@ -91,7 +91,7 @@ impl Suspects {
     }
 
     /// Refuses what may well be late, if the account's last few transactions were.
-    pub fn too_close(&self, chain: &Chain, intent: &Placed) -> Option<Refusal> {
+    pub fn too_close(&self, chain: &ChainView, intent: &Placed) -> Option<Refusal> {
         (self.accounts.get(&intent.slot.0)).filter(|it| it.times_late >= CLOSE_CALLS_LOST)?;
         let left = Duration::from_millis(intent.deadline.saturating_sub(chain.tip().clock_ms));
         let why = "its deadline is close, and this account's last few transactions were late";
@@ -109,7 +109,7 @@ impl Suspects {
 /// What the ledger is sure to say of a job whose blocks the gateway has.
 pub(crate) fn sure_rejection<C>(
     keyring: &Keyring,
-    chain: &Chain,
+    chain: &ChainView,
     job: &Job<C>,
 ) -> Option<Rejection> {
     // The kernel refuses such a witness by itself, and names the rule.

@@ -20,7 +20,7 @@ use tally_turns::{LastTurn, Turns};
 
 pub(crate) use self::pace::Audience;
 use self::{
-    pace::{Line, Pace},
+    pace::{Pace, ReadQueue},
     stalls::Stalls,
     window::Window,
 };
@@ -70,7 +70,7 @@ struct Entry<P> {
     takes_hash: bool,
     purpose: P,
     client: Client,
-    line: Line,
+    queue: ReadQueue,
     since: Instant,
     /// What it takes of the windows, once it has left its client's backlog.
     cost: Option<usize>,
@@ -88,14 +88,14 @@ impl<P> Entry<P> {
 
     /// It stays with a server that sits on it until then. So one that is slow everywhere is begun only twice.
     fn stays_until(&self) -> Instant {
-        match self.line {
-            Line::Store => self.since + LONGEST_STORE_WAIT,
+        match self.queue {
+            ReadQueue::Store => self.since + LONGEST_STORE_WAIT,
             _ => self.since + LONGEST_READ_WAIT * u32::from(self.was_taken_back),
         }
     }
 }
 
-/// One client's reads in one line.
+/// One client's reads in one queue.
 #[derive(Default)]
 struct Reader {
     backlog: VecDeque<Key>,
@@ -123,8 +123,8 @@ struct Queue {
 #[derive(SmartDefault)]
 pub(crate) struct Reads<P> {
     entries: SlotMap<Key, Entry<P>>,
-    readers: HashMap<(Client, Line), Reader>,
-    queues: [Queue; Line::ALL.len()],
+    readers: HashMap<(Client, ReadQueue), Reader>,
+    queues: [Queue; ReadQueue::ALL.len()],
     /// Oldest first, with some that have ended.
     by_age: VecDeque<Key>,
     /// Admitted, and refused by every replica that serves, or by one for want of room. They are tried again at the next tick.
@@ -167,15 +167,15 @@ impl<P> Reads<P> {
         if !self.bytes.try_take(client.holder(), size(&request.call)) {
             return Some(purpose);
         }
-        let line = self.pace.line_for(kind_of(&request.call), audience);
+        let queue = self.pace.line_for(kind_of(&request.call), audience);
         let takes_hash = std::mem::replace(&mut request.skips_store, true);
-        let key = (client, line);
+        let key = (client, queue);
         let id = self.entries.insert(Entry {
             request,
             takes_hash,
             purpose,
             client,
-            line,
+            queue,
             since: now,
             cost: None,
             tried: 0,
@@ -188,7 +188,7 @@ impl<P> Reads<P> {
         None
     }
 
-    fn admit(&mut self, key: (Client, Line)) {
+    fn admit(&mut self, key: (Client, ReadQueue)) {
         let Some(reader) = self.readers.get_mut(&key) else {
             return;
         };
@@ -216,11 +216,11 @@ impl<P> Reads<P> {
         tip: Option<u64>,
         is_wanted: impl Fn(&P) -> bool,
     ) -> Option<Read> {
-        let has_reads = |line: Line| self.queues[line as usize].live > 0;
+        let has_reads = |queue: ReadQueue| self.queues[queue as usize].live > 0;
         self.pace.follow(now, replicas, tip, has_reads);
-        for line in Line::ALL {
-            while self.has_room(line)
-                && let Some(id) = self.queues[line as usize].turns.pop()
+        for queue in ReadQueue::ALL {
+            while self.has_room(queue)
+                && let Some(id) = self.queues[queue as usize].turns.pop()
             {
                 let Some(entry) = self.entries.get_mut(id) else {
                     continue;
@@ -229,7 +229,7 @@ impl<P> Reads<P> {
                     self.remove(id);
                     continue;
                 }
-                let queue = &mut self.queues[line as usize];
+                let queue = &mut self.queues[queue as usize];
                 if queue.turn_ends <= Some(now) {
                     (queue.turn, queue.turn_ends) =
                         (queue.turn.wrapping_add(1), Some(now + READS_TOGETHER));
@@ -267,9 +267,9 @@ impl<P> Reads<P> {
         None
     }
 
-    fn has_room(&self, line: Line) -> bool {
-        let in_flight = |it: &Line| self.queues[*it as usize].in_flight;
-        line.sharers().iter().map(in_flight).sum::<usize>() < self.pace.window(line)
+    fn has_room(&self, queue: ReadQueue) -> bool {
+        let in_flight = |it: &ReadQueue| self.queues[*it as usize].in_flight;
+        queue.sharers().iter().map(in_flight).sum::<usize>() < self.pace.window(queue)
     }
 
     /// Returns the read's purpose, unless it is to be tried on another replica.
@@ -284,9 +284,9 @@ impl<P> Reads<P> {
         let id = id.key;
         self.end_try(id, server);
         let entry = &self.entries[id];
-        let key = (entry.client, entry.line);
+        let key = (entry.client, entry.queue);
         let queue = &mut self.queues[key.1 as usize];
-        if key.1 != Line::Store {
+        if key.1 != ReadQueue::Store {
             self.stalls.answered(server, sent_at);
         }
         if entry.takes_hash
@@ -304,7 +304,7 @@ impl<P> Reads<P> {
         }
         if matches!(reply, ReplyBody::Refusal(it) if it.cause() == Cause::Overloaded)
             && server < FIRST_MIRROR
-            && key.1 != Line::Store
+            && key.1 != ReadQueue::Store
         {
             // Another replica, or the wallet's next try, would only bring the same load again.
             self.narrow(key.1, sent_at);
@@ -316,7 +316,7 @@ impl<P> Reads<P> {
             // No proof backs a refusal, so a mirror's is never passed on.
             && (server >= FIRST_MIRROR || refusal.cause().is_local_to_server()
             // Each try may take as long as the store's time-out.
-            && !(key.1 == Line::Store && is_overdue)
+            && !(key.1 == ReadQueue::Store && is_overdue)
             && (may_pass(refusal) || choose(replicas, entry.tried, 0).is_some()))
         {
             queue.turns.push(&mut LastTurn::default(), 0, id);
@@ -329,24 +329,24 @@ impl<P> Reads<P> {
         self.remove(id)
     }
 
-    /// A replica had no room for a read of that line. Payers give way only once nobody else can.
-    fn narrow(&mut self, line: Line, sent_at: u32) {
-        let can_give_way = |it: &Line| {
+    /// A replica had no room for a read of that queue. Payers give way only once nobody else can.
+    fn narrow(&mut self, queue: ReadQueue, sent_at: u32) {
+        let can_give_way = |it: &ReadQueue| {
             !it.is_payers() && self.queues[*it as usize].with_replicas > LEAST_READ_WINDOW
         };
-        let mut lines = Vec::from_iter(Line::ALL.into_iter().filter(can_give_way));
-        if lines.is_empty() || !line.is_payers() {
-            lines = vec![line];
+        let mut queues = Vec::from_iter(ReadQueue::ALL.into_iter().filter(can_give_way));
+        if queues.is_empty() || !queue.is_payers() {
+            queues = vec![queue];
         }
-        for line in lines {
-            let queue = &mut self.queues[line as usize];
+        for queue in queues {
+            let queue = &mut self.queues[queue as usize];
             (queue.window).refused(sent_at, self.stalls.ticks(), queue.with_replicas);
         }
     }
 
     fn end_try(&mut self, id: Key, server: usize) {
         let entry = &mut self.entries[id];
-        let queue = &mut self.queues[entry.line as usize];
+        let queue = &mut self.queues[entry.queue as usize];
         entry.with = None;
         entry.tried |= 1 << server.min(FIRST_MIRROR);
         let cost = entry.cost.unwrap_or(0);
@@ -372,20 +372,20 @@ impl<P> Reads<P> {
                 continue;
             }
             entry.was_taken_back = true;
-            if entry.line != Line::Store {
+            if entry.queue != ReadQueue::Store {
                 self.stalls.avoid(server);
             }
-            (self.queues[entry.line as usize].turns).push(&mut LastTurn::default(), 0, id.key);
+            (self.queues[entry.queue as usize].turns).push(&mut LastTurn::default(), 0, id.key);
             self.end_try(id.key, server);
         }
     }
 
-    /// Moves the read to the line of those that a slow store may hold up.
+    /// Moves the read to the queue of those that a slow store may hold up.
     fn wait_for_store(&mut self, id: Key) {
         self.leave_line(id);
         let entry = &mut self.entries[id];
-        (entry.line, entry.tried, entry.request.skips_store) = (Line::Store, 0, false);
-        let key = (entry.client, entry.line);
+        (entry.queue, entry.tried, entry.request.skips_store) = (ReadQueue::Store, 0, false);
+        let key = (entry.client, entry.queue);
         self.readers.entry(key).or_default().backlog.push_back(id);
         self.admit(key);
     }
@@ -404,7 +404,7 @@ impl<P> Reads<P> {
         for id in std::mem::take(&mut self.waiting) {
             if let Some(entry) = self.entries.get_mut(id) {
                 entry.tried = 0;
-                let queue = &mut self.queues[entry.line as usize];
+                let queue = &mut self.queues[entry.queue as usize];
                 queue.turns.push(&mut LastTurn::default(), 0, id);
             }
         }
@@ -419,7 +419,7 @@ impl<P> Reads<P> {
                 Some(entry) if now < self.pace.wait_ends(entry.since, age) => break,
                 Some(entry) if entry.with.is_some() => in_flight.push(id),
                 entry => {
-                    let needs_store = entry.is_some_and(|it| it.line == Line::Store);
+                    let needs_store = entry.is_some_and(|it| it.queue == ReadQueue::Store);
                     ended.extend(self.remove(id).map(|it| (it, needs_store)));
                 }
             }
@@ -467,7 +467,7 @@ impl<P> Reads<P> {
         let Some(entry) = self.entries.get_mut(id) else {
             return;
         };
-        let key = (entry.client, entry.line);
+        let key = (entry.client, entry.queue);
         if let (Some(cost), Some(reader)) = (entry.cost.take(), self.readers.get_mut(&key)) {
             reader.admitted -= cost;
             self.queues[key.1 as usize].live -= 1;
@@ -496,7 +496,7 @@ fn choose_mirror<P>(
     let mut in_turn =
         (0..mirrors.len()).map(|step| mirrors[turn.wrapping_add(step) % mirrors.len()]);
     (in_turn.find(|mirror| stalls.avoided().all(|it| it != *mirror)))
-        .filter(|_| entry.tried == 0 && entry.line != Line::Store)
+        .filter(|_| entry.tried == 0 && entry.queue != ReadQueue::Store)
 }
 
 /// A bit for each replica.

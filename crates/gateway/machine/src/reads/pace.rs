@@ -1,6 +1,6 @@
-//! Which line a read waits in, and how much of each line may be with the replicas.
+//! Which queue a read waits in, and how much of each queue may be with the replicas.
 //!
-//! The reads that an outage has kept have lines of their own. So no new read waits for them, and their
+//! The reads that an outage has kept have queues of their own. So no new read waits for them, and their
 //! answers come no faster than leaves room for payments. See `journal/kept-reads.md`.
 
 use std::time::{Duration, Instant};
@@ -24,7 +24,7 @@ pub(crate) enum Audience {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Line {
+pub(super) enum ReadQueue {
     Outcomes,
     /// A payment that committed as its wallet gave up is found in these.
     PayersPages,
@@ -39,8 +39,8 @@ pub(super) enum Line {
     Store,
 }
 
-impl Line {
-    /// An earlier line is served first.
+impl ReadQueue {
+    /// An earlier queue is served first.
     pub const ALL: [Self; 9] = [
         Self::Outcomes,
         Self::PayersPages,
@@ -62,7 +62,7 @@ impl Line {
         )
     }
 
-    /// The lines whose reads count against its window.
+    /// The queues whose reads count against its window.
     pub fn sharers(&self) -> &[Self] {
         match self {
             Self::KeptPayers | Self::KeptSmall => &[Self::KeptPayers, Self::KeptSmall],
@@ -107,7 +107,7 @@ impl Pace {
         now: Instant,
         replicas: &Replicas,
         tip: Option<u64>,
-        has_reads: impl Fn(Line) -> bool,
+        has_reads: impl Fn(ReadQueue) -> bool,
     ) {
         if replicas.usable().is_empty() {
             (self.phase, self.stalled_at) = (Phase::Outage, tip);
@@ -115,7 +115,7 @@ impl Pace {
         }
         if self.is_outage() {
             self.resumed = Some(now);
-            self.phase = match Line::ALL.into_iter().any(&has_reads) {
+            self.phase = match ReadQueue::ALL.into_iter().any(&has_reads) {
                 true => Phase::Held(now + LONGEST_READ_WAIT),
                 false => Phase::Full,
             };
@@ -126,7 +126,7 @@ impl Pace {
                 Phase::Narrow(now + RECEIPTS_FIRST_FOR)
             }
             Phase::Narrow(until) if now >= until => Phase::Clearing,
-            Phase::Clearing if !Line::KEPT.into_iter().any(has_reads) => Phase::Full,
+            Phase::Clearing if !ReadQueue::KEPT.into_iter().any(has_reads) => Phase::Full,
             phase => phase,
         };
         self.stalled_at.take_if(|height| {
@@ -135,34 +135,36 @@ impl Pace {
         });
     }
 
-    pub fn line_for(&self, kind: ReadKind, audience: Audience) -> Line {
+    pub fn line_for(&self, kind: ReadKind, audience: Audience) -> ReadQueue {
         let is_kept = match audience {
             Audience::Gateway => false,
             Audience::Payer => self.is_outage() || self.stalled_at.is_some(),
             Audience::Other => self.is_outage(),
         };
         match (kind, is_kept, audience) {
-            (ReadKind::Outcome, ..) => Line::Outcomes,
-            (ReadKind::Paged, _, Audience::Payer) => Line::PayersPages,
-            (_, false, Audience::Gateway | Audience::Payer) => Line::Payments,
-            (ReadKind::Small, false, _) => Line::Small,
-            (ReadKind::Paged, false, _) => Line::Paged,
-            (ReadKind::Small, true, Audience::Payer) => Line::KeptPayers,
-            (ReadKind::Small, true, _) => Line::KeptSmall,
-            (ReadKind::Paged, true, _) => Line::KeptPaged,
+            (ReadKind::Outcome, ..) => ReadQueue::Outcomes,
+            (ReadKind::Paged, _, Audience::Payer) => ReadQueue::PayersPages,
+            (_, false, Audience::Gateway | Audience::Payer) => ReadQueue::Payments,
+            (ReadKind::Small, false, _) => ReadQueue::Small,
+            (ReadKind::Paged, false, _) => ReadQueue::Paged,
+            (ReadKind::Small, true, Audience::Payer) => ReadQueue::KeptPayers,
+            (ReadKind::Small, true, _) => ReadQueue::KeptSmall,
+            (ReadKind::Paged, true, _) => ReadQueue::KeptPaged,
         }
     }
 
-    pub fn window(&self, line: Line) -> usize {
-        match (self.phase, line) {
+    pub fn window(&self, queue: ReadQueue) -> usize {
+        match (self.phase, queue) {
             (Phase::Outage, _) => 0,
-            (_, Line::Outcomes) => READ_WINDOW,
+            (_, ReadQueue::Outcomes) => READ_WINDOW,
             (Phase::Held(_), _) => 0,
-            (_, Line::PayersPages) => READ_WINDOW,
-            (_, Line::KeptPayers) if self.stalled_at.is_some() => 0,
-            (Phase::Narrow(_), _) if Line::KEPT.contains(&line) => NARROW_READ_WINDOW,
-            (_, Line::KeptPayers) => PAYERS_READ_WINDOW,
-            (_, Line::KeptSmall | Line::KeptPaged) if self.calls_wait => NARROW_READ_WINDOW,
+            (_, ReadQueue::PayersPages) => READ_WINDOW,
+            (_, ReadQueue::KeptPayers) if self.stalled_at.is_some() => 0,
+            (Phase::Narrow(_), _) if ReadQueue::KEPT.contains(&queue) => NARROW_READ_WINDOW,
+            (_, ReadQueue::KeptPayers) => PAYERS_READ_WINDOW,
+            (_, ReadQueue::KeptSmall | ReadQueue::KeptPaged) if self.calls_wait => {
+                NARROW_READ_WINDOW
+            }
             (Phase::Narrow(_) | Phase::Clearing, _) => RECOVERY_READ_WINDOW,
             (Phase::Full, _) => READ_WINDOW,
         }

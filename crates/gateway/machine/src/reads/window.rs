@@ -1,4 +1,4 @@
-//! How much of one line may be with the replicas. They pace their own answers, and refuse a read that has
+//! How much of one queue may be with the replicas. They pace their own answers, and refuse a read that has
 //! waited half a second for its turn. So the gateway guesses at no load, and only keeps its backlog to
 //! itself, where it is served by turns and costs nothing. See `journal/watches.md`.
 

@@ -1,7 +1,7 @@
 //! The accounts and mailboxes that the gateway has asked its replica for. `watch.proto` has the messages.
 //!
 //! - A key is *live* once a slice's serial has reached the interest that named it. Only a live key has
-//!   a row or a start in the [`Chain`](crate::chain::Chain), and of any other nothing is known.
+//!   a row or a start in the [`ChainView`](crate::chain::ChainView), and of any other nothing is known.
 //! - A stream's blocks have no gap, and each is complete for every live key.
 //! - A new stream is told every key before it sends a block. So a key stays live if that block is the
 //!   tip's child. Otherwise the chain starts anew, with no live key.
@@ -16,7 +16,7 @@ use tally_protocol::Tag;
 use self::keys::Keys;
 use crate::{
     accounts::AccountKey,
-    chain::Chain,
+    chain::ChainView,
     limits::{INTEREST_SPACING, KEYS_IN_INTEREST, ROW_WAIT},
 };
 
@@ -128,7 +128,7 @@ impl Watches {
     }
 
     /// Ends the watches that nobody has used for a while.
-    pub fn tick(&mut self, now: Instant, chain: Option<&mut Chain>) {
+    pub fn tick(&mut self, now: Instant, chain: Option<&mut ChainView>) {
         let answered = self.told.as_ref().map_or(u64::MAX, |it| it.answered);
         let accounts = self.accounts.expire(now, answered);
         let tags = self.tags.expire(now, answered);

@@ -172,7 +172,7 @@ impl Chain {
             assert_eq!(block.signed(), &expected.signed);
             assert_eq!(block.entry_count(), expected.entries.len());
             for (number, judged) in expected.entries.iter().enumerate() {
-                let entry = (judged.entry.to_bytes(), judged.accepted.clone());
+                let entry = (judged.entry.to_bytes(), judged.committed.clone());
                 assert_eq!(block.entry(number)?, entry);
             }
             assert_eq!(block.links()?, self.links_of(expected));

@@ -39,7 +39,7 @@ struct Recent {
 #[derive(Clone)]
 struct Kept {
     summary: BlockSummary,
-    /// Only for the `whole` feed, and for as long as the cutter keeps it.
+    /// Only for the `whole` feed, and for as long as the slicer keeps it.
     whole: Weak<Block>,
 }
 

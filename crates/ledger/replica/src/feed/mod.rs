@@ -1,12 +1,12 @@
 //! What gateways and dispatchers are sent of each attested block.
 //!
-//! A gateway names what it watches, and `cutter` sends it slices. A dispatcher follows `headers`.
+//! A gateway names what it watches, and `slicer` sends it slices. A dispatcher follows `headers`.
 //! `service` admits both.
 
 mod contents;
-pub(crate) mod cutter;
 mod headers;
 pub(crate) mod service;
+pub(crate) mod slicer;
 mod whole;
 
 pub use self::{

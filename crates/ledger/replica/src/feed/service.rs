@@ -139,7 +139,7 @@ impl Watches for Feeds {
             }
             Ok(slice)
         };
-        let slices = self.driver.cutter.open(first, interests);
+        let slices = self.driver.slicer.open(first, interests);
         Ok(slices.map(pass).boxed().into())
     }
 }

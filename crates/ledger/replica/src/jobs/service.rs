@@ -26,7 +26,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tonic::{Request, Response, Status};
 
 use super::{JOBS, JobLimits, JobStore, refill};
-use crate::{driver::Driver, feed::cutter::Input, links::Links, restore::REPLACED, run::Stages};
+use crate::{driver::Driver, feed::slicer::Input, links::Links, restore::REPLACED, run::Stages};
 
 /// Of the calls that wait for the thread, which is most of a second at the full rate.
 const WAITING_BYTES: usize = 32 << 20;
@@ -168,7 +168,7 @@ impl job_store_server::JobStore for Jobs {
         let mut bundle = request.into_inner();
         if !bundle.lost_races.is_empty() {
             let races = std::mem::take(&mut bundle.lost_races);
-            self.driver.cutter.tell(Input::LostRaces(races));
+            self.driver.slicer.tell(Input::LostRaces(races));
         }
         if !bundle.jobs.is_empty() {
             (self.ask(bundle.encoded_len(), |answer| Task::Put(bundle, answer))).await??;

@@ -192,7 +192,10 @@ fn verify(
         let accepted = accepted
             .get(place)
             .map_or(Vec::new(), |it: &Bytes| it.to_vec());
-        Ok(JudgedEntry { entry, accepted })
+        Ok(JudgedEntry {
+            entry,
+            committed: accepted,
+        })
     };
     entries.into_iter().enumerate().map(check).collect()
 }

@@ -16,8 +16,8 @@ use tally_protocol::{
 };
 
 use super::{
-    budget::{self, Budget},
     history::History,
+    limit::{self, ReadLimit},
     side_by_side::side_by_side,
 };
 use crate::machine::Tip;
@@ -82,12 +82,12 @@ impl Answers<'_> {
         if height < needed {
             return Err(behind(height, needed).into());
         }
-        let answer = self.answer(&request.call, &mut Budget::full())?;
+        let answer = self.answer(&request.call, &mut ReadLimit::full())?;
         Ok(Response::new(height, answer))
     }
 
     /// The tip must have reached the call's [`needed_height`].
-    pub(super) fn answer(&self, call: &Call, budget: &mut Budget) -> Result<Answer, Failure> {
+    pub(super) fn answer(&self, call: &Call, budget: &mut ReadLimit) -> Result<Answer, Failure> {
         let Tip { header, view, .. } = self.tip;
         Ok(match call {
             Call::Genesis => {
@@ -129,7 +129,7 @@ impl Answers<'_> {
                 ..
             } => Answer::Notes(self.mailbox(*tag, *from_position, *limit as usize, budget)?),
             Call::NotePositions { tag, from_position } => {
-                budget.spend(budget::BLOCK)?;
+                budget.spend(limit::BLOCK)?;
                 Answer::NotePositions(self.positions(*tag, *from_position, MAX_ITEMS)?)
             }
             Call::NotePaths(positions) => Answer::Notes(self.notes_at(positions, budget)?),
@@ -220,7 +220,7 @@ impl Answers<'_> {
     fn nullifiers(
         &self,
         nullifiers: &[Nullifier],
-        budget: &mut Budget,
+        budget: &mut ReadLimit,
     ) -> Result<NullifiersAnswer, Failure> {
         budget.spend(self.cost_of(nullifiers.iter().copied()))?;
         let proofs = nullifiers.iter().map(|n| self.tip.view.nullifier_proof(n));
@@ -232,8 +232,8 @@ impl Answers<'_> {
 
     fn cost_of(&self, nullifiers: impl Iterator<Item = Nullifier>) -> usize {
         let cost = |nullifier: Nullifier| match self.tip.view.is_on_disk(nullifier.era) {
-            true => budget::NULLIFIER_ON_DISK,
-            false => budget::RESIDENT_NULLIFIER,
+            true => limit::NULLIFIER_ON_DISK,
+            false => limit::RESIDENT_NULLIFIER,
         };
         nullifiers.map(cost).sum()
     }
@@ -243,10 +243,10 @@ impl Answers<'_> {
         tag: Tag,
         from: u64,
         limit: usize,
-        budget: &mut Budget,
+        budget: &mut ReadLimit,
     ) -> Result<NotesPage, Failure> {
         let page = self.positions(tag, from, limit)?;
-        budget.spend(page.positions.len() * budget::NOTE)?;
+        budget.spend(page.positions.len() * limit::NOTE)?;
         Ok(NotesPage {
             next_position: page.next_position,
             more: page.more,
@@ -266,8 +266,8 @@ impl Answers<'_> {
         })
     }
 
-    fn notes_at(&self, positions: &[u64], budget: &mut Budget) -> Result<NotesPage, Failure> {
-        budget.spend(positions.len() * budget::NOTE)?;
+    fn notes_at(&self, positions: &[u64], budget: &mut ReadLimit) -> Result<NotesPage, Failure> {
+        budget.spend(positions.len() * limit::NOTE)?;
         let mut sorted = positions.to_vec();
         sorted.sort_unstable();
         sorted.dedup();
@@ -286,12 +286,18 @@ impl Answers<'_> {
     }
 
     /// `positions` rise, and are all taken.
-    fn notes_in_order(&self, positions: &[u64], budget: &mut Budget) -> Result<NotesPage, Failure> {
+    fn notes_in_order(
+        &self,
+        positions: &[u64],
+        budget: &mut ReadLimit,
+    ) -> Result<NotesPage, Failure> {
         if !budget.is_remote() {
             return self.read_notes(positions, budget);
         }
         let mut page = self.read_notes(&[], budget)?;
-        for part in side_by_side(positions, |part| self.read_notes(part, &mut Budget::full())) {
+        for part in side_by_side(positions, |part| {
+            self.read_notes(part, &mut ReadLimit::full())
+        }) {
             let part = part?;
             page.notes.extend(part.notes);
             page.blocks.extend(part.blocks);
@@ -301,10 +307,14 @@ impl Answers<'_> {
     }
 
     /// One block after another.
-    fn read_notes(&self, mut positions: &[u64], budget: &mut Budget) -> Result<NotesPage, Failure> {
+    fn read_notes(
+        &self,
+        mut positions: &[u64],
+        budget: &mut ReadLimit,
+    ) -> Result<NotesPage, Failure> {
         let (mut notes, mut blocks) = (Vec::with_capacity(positions.len()), Vec::new());
         while let Some(first) = positions.first() {
-            budget.spend(budget::BLOCK)?;
+            budget.spend(limit::BLOCK)?;
             let height = self.archive.height_of(*first)?;
             let found = (self.archive).read(height, |block| notes_in_block(block, positions))?;
             positions = &positions[found.len()..];
@@ -331,7 +341,7 @@ impl Answers<'_> {
         }
     }
 
-    fn outcome(&self, intent: &Intent, budget: &mut Budget) -> Result<Outcome, Failure> {
+    fn outcome(&self, intent: &Intent, budget: &mut ReadLimit) -> Result<Outcome, Failure> {
         budget.spend(self.cost_of(intent.nullifiers()))?;
         let outlook = self.tip.view.outlook(intent)?;
         let blocks: Vec<u64> = match &outlook {
@@ -339,14 +349,14 @@ impl Answers<'_> {
             Outlook::NoncePassed { latest } => {
                 let (account, nonce) = (intent.account(), intent.nonce());
                 let steps = (latest.nonce - nonce).min(LANDMARK_NONCES) as usize;
-                budget.spend(steps * budget::BLOCK)?;
+                budget.spend(steps * limit::BLOCK)?;
                 Vec::from_iter(self.archive.block_of_nonce(&account, nonce, latest)?)
             }
             Outlook::Possible | Outlook::Never(_) => Vec::new(),
         };
         let mut unread = None;
         for height in blocks {
-            budget.spend(budget::BLOCK)?;
+            budget.spend(limit::BLOCK)?;
             match self.archive.read(height, |block| block.find(intent)) {
                 Ok(Some(index)) => return self.committed(height, index, budget),
                 Ok(None) => {}
@@ -366,7 +376,7 @@ impl Answers<'_> {
         &self,
         height: u64,
         index: usize,
-        budget: &mut Budget,
+        budget: &mut ReadLimit,
     ) -> Result<Outcome, Failure> {
         budget.spend(
             self.archive

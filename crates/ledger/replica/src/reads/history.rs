@@ -6,7 +6,7 @@ use tally_protocol::{AccountId, FIRST_VERSION, encode};
 
 use super::{
     Failure,
-    budget::{self, Budget},
+    limit::{self, ReadLimit},
 };
 
 /// Version 1 blocks have no links. The search for the one before is blind, and ends after this
@@ -17,7 +17,7 @@ pub struct History<'a> {
     pub archive: &'a Archive,
     pub account: &'a AccountId,
     pub from_nonce: u64,
-    pub budget: &'a mut Budget,
+    pub budget: &'a mut ReadLimit,
 }
 
 /// What one block adds to a page.
@@ -68,7 +68,7 @@ impl History<'_> {
         if *bytes >= PAGE_BYTES || self.budget.is_spent() {
             return Ok(None);
         }
-        self.budget.spend(budget::BLOCK)?;
+        self.budget.spend(limit::BLOCK)?;
         let found = match self.archive.follow_link(self.account, height, turns) {
             Ok(None) => self.search_before(height)?,
             Err(ReadError::NotHereYet { height: missing }) if missing != height => None,
@@ -107,7 +107,7 @@ impl History<'_> {
             let cost = self
                 .archive
                 .read(height, |block| block.transaction_cost(index))?;
-            self.budget.spend(cost + budget::NOTE)?;
+            self.budget.spend(cost + limit::NOTE)?;
             let found = self.archive.read(height, |block| {
                 Ok(CommittedTransaction {
                     intent: block.intent(index)?.bytes().clone(),
@@ -125,7 +125,7 @@ impl History<'_> {
     }
 
     fn turns_in(&mut self, height: u64) -> Result<Option<Turns>, Failure> {
-        self.budget.spend(budget::BLOCK)?;
+        self.budget.spend(limit::BLOCK)?;
         Ok(self
             .archive
             .read(height, |block| block.turns(self.account))?)

@@ -9,9 +9,9 @@
 //! sent. So it costs nothing meanwhile, and its answer is fresh.
 
 mod answers;
-mod budget;
 mod fair_queue;
 mod history;
+mod limit;
 mod side_by_side;
 
 use std::{
@@ -36,8 +36,8 @@ use tokio::sync::{Semaphore, mpsc};
 pub use self::answers::{Answers, Failure};
 use self::{
     answers::{behind, needed_height},
-    budget::Budget,
     fair_queue::FairQueue,
+    limit::ReadLimit,
 };
 use crate::{
     machine::Tip,
@@ -128,8 +128,8 @@ impl Reads {
             abandoned: metrics::counter("reads_abandoned", "Reads whose caller left first"),
         });
         let quick =
-            (reads.quick.each_ref()).map(|it| ("read-quick", it, Budget::quick as fn() -> _));
-        let slow = ("read-slow", &reads.slow, Budget::full as fn() -> _);
+            (reads.quick.each_ref()).map(|it| ("read-quick", it, ReadLimit::quick as fn() -> _));
+        let slow = ("read-slow", &reads.slow, ReadLimit::full as fn() -> _);
         for (name, queue, budget) in
             [quick.repeat(QUICK_THREADS), vec![slow; SLOW_THREADS]].concat()
         {
@@ -139,14 +139,14 @@ impl Reads {
         }
         for _ in 0..REMOTE_THREADS {
             let (reads, queue) = (Arc::downgrade(&reads), reads.remote.clone());
-            let work = move || with_remote_reads(|| Self::work(&reads, &queue, Budget::remote));
+            let work = move || with_remote_reads(|| Self::work(&reads, &queue, ReadLimit::remote));
             let thread = thread::Builder::new().name("read-remote".to_owned());
             thread.spawn(work)?;
         }
         Ok(reads)
     }
 
-    fn work(reads: &Weak<Self>, queue: &Queue, budget: fn() -> Budget) {
+    fn work(reads: &Weak<Self>, queue: &Queue, budget: fn() -> ReadLimit) {
         while let Some((call, deadline)) = queue.pop()
             && let Some(reads) = reads.upgrade()
         {
@@ -225,7 +225,7 @@ impl Reads {
         let answers = self.answers(tip);
         match call {
             Call::Genesis | Call::Header { block: None } | Call::Account(_) => {
-                answers.answer(call, &mut Budget::quick()).map(Some)
+                answers.answer(call, &mut ReadLimit::quick()).map(Some)
             }
             Call::Outcome { intent, .. } if intent.len() <= MAX_INLINE_INTENT_BYTES => {
                 let intent = answers.decode(intent)?;
@@ -239,7 +239,7 @@ impl Reads {
         }
     }
 
-    fn answer_in_turn(&self, call: Incoming, deadline: Instant, mut budget: Budget) {
+    fn answer_in_turn(&self, call: Incoming, deadline: Instant, mut budget: ReadLimit) {
         if call.responder.is_gone() {
             self.abandoned.inc();
             return;

@@ -7,10 +7,10 @@ mod holdings;
 mod markers;
 mod moving;
 mod notary;
+mod observers;
 mod peers;
 mod service;
 mod tips;
-mod witnesses;
 
 use std::{
     sync::{Arc, OnceLock, Weak},
@@ -23,7 +23,7 @@ use tally_api::adopt_charter;
 use tally_consensus::{Bodies, Consensus, Position, ReplicaSet};
 use tally_files::{create_folder, with_remote_reads};
 use tally_history::NotaryStore;
-use tally_node::{Chain, FirstStart, InternalServer, NodeFolder, NodeStatus, Role, status};
+use tally_node::{ChainLabel, FirstStart, InternalServer, NodeFolder, NodeStatus, Role, status};
 use tally_protocol::{PublicKey, SignedAmendment};
 use tally_recovery::{
     Leave, Notary, Origin, Output, Phase, Problem, Recovery, Report, Sighting, Term,
@@ -40,8 +40,8 @@ use tokio_util::sync::CancellationToken;
 use self::blocks::Blocks;
 pub use self::{
     data::{BEHIND, REPLACED, finish_replacing, mark_restored, read_record},
+    observers::OBSERVERS,
     tips::{LEADER_WRITES_EVERY, LONGEST_VISIT, VISIT_EVERY},
-    witnesses::WITNESSES,
 };
 use crate::{
     driver::Driver,
@@ -67,8 +67,8 @@ pub struct Restore {
     folder: NodeFolder,
     notary: Notary<NotaryStore>,
     health: Mutex<tips::Health>,
-    /// The amendments that witnesses have shown.
-    witnessed: Mutex<Vec<SignedAmendment>>,
+    /// The amendments that observers have shown.
+    observed: Mutex<Vec<SignedAmendment>>,
     /// Some of those that revoked officers had signed.
     disowned: Mutex<Vec<SignedAmendment>>,
     blocks: Blocks,
@@ -132,7 +132,7 @@ impl Restore {
             folder: folder.clone(),
             notary: storage.notary.clone(),
             health: tips::Health::new().into(),
-            witnessed: Mutex::default(),
+            observed: Mutex::default(),
             disowned: Mutex::default(),
             blocks,
             bodies: storage.bodies.clone(),
@@ -150,7 +150,7 @@ impl Restore {
         let _stops_server = stop.drop_guard_ref();
         let server = InternalServer::new(&folder.tls)
             .service(restore.service(), CALLERS)
-            .service(restore.witness_service(), WITNESSES);
+            .service(restore.observer_service(), OBSERVERS);
         let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
         let serve = async {
             // Most starts wait for less, and a peer that had connected would have to do so again.
@@ -203,8 +203,8 @@ impl Restore {
     }
 
     /// It does not change once the replica has joined.
-    pub fn chain(&self) -> Chain {
-        Chain(self.shown.borrow().report.chain)
+    pub fn chain(&self) -> ChainLabel {
+        ChainLabel(self.shown.borrow().report.chain)
     }
 
     pub fn alarm(&self) -> Option<String> {

@@ -143,7 +143,7 @@ impl restore_server::Restore for Service {
 
     async fn witnessed(&self, request: Request<WitnessedRequest>) -> Served<Amendments> {
         from_operator(request)?;
-        let amendments = Vec::from_iter(self.0.witnessed().iter().map(|it| encode(it).into()));
+        let amendments = Vec::from_iter(self.0.observed().iter().map(|it| encode(it).into()));
         Ok(Amendments { amendments }.into())
     }
 

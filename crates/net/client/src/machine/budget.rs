@@ -57,7 +57,7 @@ pub(crate) enum Extra {
     Dial,
 }
 
-pub(crate) struct Budget {
+pub(crate) struct RetryBudget {
     reserve: f64,
     debt: f64,
     packets_owed: f64,
@@ -69,7 +69,7 @@ pub(crate) struct Budget {
     as_of: Duration,
 }
 
-impl Budget {
+impl RetryBudget {
     pub fn new(now: Duration, reserve: u8) -> Self {
         Self {
             reserve: reserve.into(),
@@ -139,13 +139,13 @@ mod tests {
         Duration::from_millis(count)
     }
 
-    fn spend_all(budget: &mut Budget, now: Duration, extra: Extra) -> usize {
+    fn spend_all(budget: &mut RetryBudget, now: Duration, extra: Extra) -> usize {
         std::iter::from_fn(|| budget.spend(now, extra).then_some(())).count()
     }
 
     /// After 5 s of 10,000 calls a second.
-    fn busy() -> Budget {
-        let mut budget = Budget::new(ms(0), BACK_END_RESERVE);
+    fn busy() -> RetryBudget {
+        let mut budget = RetryBudget::new(ms(0), BACK_END_RESERVE);
         (0..50_000).for_each(|call| budget.handle_new_call(ms(call / 10)));
         budget
     }
@@ -155,7 +155,7 @@ mod tests {
         for seed in 0..50 {
             let mut rng = StdRng::seed_from_u64(seed);
             let (per_ms, trouble) = (rng.random_range(1..10), 0.1f64.powi(rng.random_range(0..5)));
-            let (mut budget, mut extras) = (Budget::new(ms(0), BACK_END_RESERVE), [0; 60]);
+            let (mut budget, mut extras) = (RetryBudget::new(ms(0), BACK_END_RESERVE), [0; 60]);
             for now in 0..60_000 {
                 (0..per_ms).for_each(|_| budget.handle_new_call(ms(now)));
                 if rng.random_bool(trouble) {
@@ -197,7 +197,7 @@ mod tests {
 
     #[test]
     fn a_refund_buys_another_try_but_is_not_saved_up() {
-        let mut budget = Budget::new(ms(0), PHONE_RESERVE);
+        let mut budget = RetryBudget::new(ms(0), PHONE_RESERVE);
         (0..100).for_each(|_| budget.refund());
         assert_eq!(spend_all(&mut budget, ms(0), Extra::Retry), 2);
         budget.refund();
@@ -206,7 +206,7 @@ mod tests {
 
     #[test]
     fn packets_leave_room_for_every_dial_and_try() {
-        let mut budget = Budget::new(ms(0), PHONE_RESERVE);
+        let mut budget = RetryBudget::new(ms(0), PHONE_RESERVE);
         let kinds = [Extra::Packet, Extra::Dial, Extra::Retry];
         assert_eq!(kinds.map(|it| spend_all(&mut budget, ms(0), it)), [4, 2, 2]);
         let packets = (0..=10_500).map(|now| spend_all(&mut budget, ms(now), Extra::Packet));
@@ -215,7 +215,7 @@ mod tests {
 
     #[test]
     fn a_phone_with_no_new_call_still_gets_a_try_now_and_then() {
-        let mut budget = Budget::new(ms(0), PHONE_RESERVE);
+        let mut budget = RetryBudget::new(ms(0), PHONE_RESERVE);
         let tries = (0..=61_000).map(|now| spend_all(&mut budget, ms(now), Extra::Retry));
         assert_eq!(tries.sum::<usize>(), 2 + 12);
     }

@@ -80,7 +80,7 @@ impl Copy {
 enum Charge {
     /// No live server has worked on this call, or a listener wants it at two.
     Free,
-    Budget(Extra),
+    RetryBudget(Extra),
 }
 
 impl Charge {
@@ -88,7 +88,7 @@ impl Charge {
     fn pay(self, servers: &mut Servers) -> bool {
         match self {
             Self::Free => true,
-            Self::Budget(extra) => servers.spend(extra),
+            Self::RetryBudget(extra) => servers.spend(extra),
         }
     }
 }
@@ -174,13 +174,13 @@ impl Delivery {
                         .is_some_and(|it| it.liveness.is_greeted)
                 };
                 if !self.copies.iter().any(is_taken) {
-                    (servers.common.hush).handle_full_gateway(now, it.retry_after(), is_payment);
+                    (servers.common.backoff).handle_full_gateway(now, it.retry_after(), is_payment);
                 }
                 if self.wait == Wait::SmallPayment {
                     servers.ranking.handle_shed_payment(now, server);
                 }
             }
-            _ => servers.common.hush.handle_answer(is_payment),
+            _ => servers.common.backoff.handle_answer(is_payment),
         }
         match reply {
             ReplyBody::Refusal(refusal) if refusal.cause().is_local_to_server() => {
@@ -190,7 +190,7 @@ impl Delivery {
                 servers.ranking.refused(now, server);
                 self.refusal = Some(refusal);
                 self.doubt_twins(servers);
-                self.go_on(servers, Charge::Budget(Extra::Retry))
+                self.go_on(servers, Charge::RetryBudget(Extra::Retry))
             }
             // A copy that is only there for speed must not spoil the first one's chance.
             ReplyBody::Refusal(refusal)
@@ -237,8 +237,8 @@ impl Delivery {
         self.failed.push(server);
         self.refusal = Some(refusal);
         self.doubt_twins(servers);
-        match servers.common.hush.is_on() && !self.copies.is_empty() {
-            true => self.go_on(servers, Charge::Budget(Extra::Move)),
+        match servers.common.backoff.is_on() && !self.copies.is_empty() {
+            true => self.go_on(servers, Charge::RetryBudget(Extra::Move)),
             false => self.go_on(servers, Charge::Free),
         }
     }
@@ -261,7 +261,7 @@ impl Delivery {
         let is_second = self.copies.iter().filter(|it| it.is_silent()).count() > 1;
         let is_sure = (self.copies.last()).is_some_and(|it| servers.has_just_answered(it.server));
         if is_news && is_second && !is_sure {
-            self.scout(servers, Charge::Budget(Extra::Packet));
+            self.scout(servers, Charge::RetryBudget(Extra::Packet));
         }
         reply
     }
@@ -304,7 +304,7 @@ impl Delivery {
         is_worth_it: impl FnOnce(&mut Servers) -> bool,
     ) -> bool {
         let is_elsewhere = |it: &Copy| it.server != server && !it.is_silent() && !it.is_overdue;
-        let charge = Charge::Budget(Extra::Hedge);
+        let charge = Charge::RetryBudget(Extra::Hedge);
         let is_handled = self.copies.iter().any(is_elsewhere)
             || (is_worth_it(servers)
                 && self.send_copy(servers, charge, false, Among::Promising) != Copied::OverBudget);
@@ -374,11 +374,11 @@ impl Delivery {
                 Wait::Subscription => Extra::Resubscribe,
                 _ => Extra::Move,
             };
-            let reply = self.go_on(servers, Charge::Budget(extra));
+            let reply = self.go_on(servers, Charge::RetryBudget(extra));
             self.may_move = self.copies.len() == copies;
             reply
         } else {
-            self.go_on(servers, Charge::Budget(Extra::Retry))
+            self.go_on(servers, Charge::RetryBudget(Extra::Retry))
         }
     }
 
@@ -431,11 +431,11 @@ impl Delivery {
         racing: bool,
         among: Among,
     ) -> Copied {
-        let hush = servers.common.hush;
+        let backoff = servers.common.backoff;
         if !charge.pay(servers) {
             return Copied::OverBudget;
         }
-        let is_charged = matches!(charge, Charge::Budget(Extra::Hedge | Extra::Retry));
+        let is_charged = matches!(charge, Charge::RetryBudget(Extra::Hedge | Extra::Retry));
         let has_scouts = among == Among::Promising && !self.scouts.is_empty();
         if (has_scouts && self.place(servers, is_charged, racing, Among::Heard))
             || self.place(servers, is_charged, racing, among)
@@ -445,7 +445,7 @@ impl Delivery {
         if is_charged {
             servers.common.budget.refund();
         }
-        servers.common.hush = hush;
+        servers.common.backoff = backoff;
         Copied::NoServer
     }
 

@@ -5,10 +5,10 @@
 //! [`Machine::poll_output`] gives, and sets its timer by [`Machine::poll_timeout`]. Times are since the
 //! Unix epoch, so that a phone can store them, and never fall. Servers are named by their places.
 
+mod backoff;
 mod black_hole;
 mod budget;
 mod delivery;
-mod hush;
 mod io;
 mod link;
 mod memory;
@@ -25,7 +25,7 @@ use tally_api::{CallBody, Refusal, ReplyBody, datagram::Packet};
 
 pub(crate) use self::link::MAX_REPEATS;
 use self::{
-    budget::{BACK_END_RESERVE, Budget, PHONE_RESERVE},
+    budget::{BACK_END_RESERVE, PHONE_RESERVE, RetryBudget},
     delivery::Delivery,
     io::Place,
     link::{Caller, Common, EXPECTING_PING, Link, Notice, Scope},
@@ -176,7 +176,7 @@ impl Machine {
             for it in &mut servers.memories {
                 (it.datagram_heard_at, it.pings) = Default::default();
             }
-            servers.common.hush.end();
+            servers.common.backoff.end();
             servers.change_all(|_, link| link.state.woke(link.now));
         });
     }
@@ -475,8 +475,8 @@ fn common(now: Duration, patience: Patience, is_alone: bool, reserve: u8, rng: S
         now,
         patience,
         is_alone,
-        budget: Budget::new(now, reserve),
-        hush: Default::default(),
+        budget: RetryBudget::new(now, reserve),
+        backoff: Default::default(),
         rng,
         outputs: Default::default(),
         notices: Default::default(),

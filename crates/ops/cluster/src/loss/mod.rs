@@ -108,7 +108,7 @@ impl Operator {
     }
 
     /// Has the replicas go on to a new chain, which records the loss, has every amendment that the
-    /// notary, a witness or this folder holds, and revokes `others`. Returns once they serve. Unless
+    /// notary, an observer or this folder holds, and revokes `others`. Returns once they serve. Unless
     /// the notary is `waived`, they must be waiting for this, and it must answer.
     pub async fn resume_after_loss(&self, others: &[PublicKey], waived: Waived) -> Result<Resumed> {
         let charter = self.keyring().keys();
@@ -166,8 +166,8 @@ impl Operator {
         let first_plan = plan(&holdings)?;
         (backups.iter()).try_for_each(|it| it.check_none_is_lost(first_plan, &holdings))?;
         let given_up = old_blocks::lost(&holdings, waived.old_blocks)?;
-        // The stop restarts the replicas, and a witness may be slow to call them again.
-        let witnessed = self.witnessed().await?;
+        // The stop restarts the replicas, and an observer may be slow to call them again.
+        let observed = self.observed().await?;
         self.learn_from_gateways().await?;
         self.learn_from_notary(is_forced).await?;
 
@@ -180,7 +180,7 @@ impl Operator {
         let disks = disks::stop(folder, stop).await?;
         let notary = match self.read_founded_notary().await {
             Err(_) if is_forced => {
-                // The witnesses call again meanwhile.
+                // The observers call again meanwhile.
                 sleep(SIGN_OF_LIFE).await;
                 None
             }
@@ -188,7 +188,7 @@ impl Operator {
         };
         let head = notary.as_ref().and_then(|it| it.head);
         let mut remembered = self.remembered(is_forced).await?;
-        (remembered.settled).extend([witnessed, self.witnessed().await?].concat());
+        (remembered.settled).extend([observed, self.observed().await?].concat());
         let holdings = disks::holdings(folder, &disks).await?;
         let Plan { replaced, height } = plan(&holdings).context("the replicas have stopped")?;
         let kept = || holdings.iter().filter(|it| replaced & 1 << it.replica == 0);

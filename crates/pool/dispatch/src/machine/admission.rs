@@ -68,7 +68,7 @@ impl Dispatcher {
             return self.refuse(caller, &refusal);
         }
 
-        self.line.free_room(key);
+        self.promised.free_room(key);
         self.arrivals += 1;
         self.bytes += request.job.bytes;
         let strikes = self.strikes.remove(&key);

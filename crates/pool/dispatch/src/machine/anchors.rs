@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_protocol::{BlockPath, CheckedHeader, ProofError};
 
-use super::chain::Chain;
+use super::chain::References;
 use super::job::{Check, Stage};
 use super::{Dispatcher, JobKey, Output, Time};
 
@@ -34,7 +34,7 @@ impl Dispatcher {
         under: &CheckedHeader,
     ) -> Result<(), ProofError> {
         if !self.chain.push(header) {
-            self.chain = Chain::starting_at(header, before, under)?;
+            self.chain = References::starting_at(header, before, under)?;
             self.proofs.clear();
         }
         self.chain_moved(now);

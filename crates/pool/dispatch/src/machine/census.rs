@@ -54,7 +54,7 @@ impl Census {
         if buckets >= self.counts.len() {
             return self.total;
         }
-        // Wrapping lets the sum be vectorized; the line is bounded far below 2^32.
+        // Wrapping lets the sum be vectorized; the line of tickets is bounded far below 2^32.
         self.counts
             .range(..buckets)
             .fold(0u32, |sum, count| sum.wrapping_add(*count))

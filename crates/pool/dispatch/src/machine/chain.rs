@@ -13,7 +13,7 @@ const MAX_OLD_PATHS: usize = 1 << 16;
 const MAX_FETCHES: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Chain {
+pub(super) struct References {
     known: Option<Known>,
     /// By anchor, each with the block that it is under.
     old_paths: BTreeMap<u64, (BlockPath, u64)>,
@@ -26,7 +26,7 @@ struct Known {
     recent: RecentChain,
 }
 
-impl Chain {
+impl References {
     pub fn starting_at(
         header: &CheckedHeader,
         before: &BlockPath,

@@ -103,7 +103,7 @@ impl Dispatcher {
             let due = self.jobs.get(&key).and_then(|it| it.due);
             self.handle_withdrawal(now, key, Call { link, job });
             if let Some(due) = due.filter(|_| !self.jobs.contains_key(&key)) {
-                self.line.keep_room(key, due);
+                self.promised.keep_room(key, due);
             }
         }
     }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use tally_pool_link::wire::Sealed;
 use tally_protocol::Intent;
 
-use super::line::Due;
+use super::promised::Due;
 use super::queue::Rank;
 use super::{Applicant, Class, LinkId, Time};
 
@@ -91,7 +91,7 @@ pub(super) struct Entry {
     pub found_ahead: u64,
     /// A commit after this is too late.
     pub deadline: Time,
-    /// With this, it is in the line while it is queued.
+    /// With this, it is in the promised queue while it is queued.
     pub due: Option<Due>,
     /// Never empty.
     pub callers: SmallVec<[Call; 1]>,

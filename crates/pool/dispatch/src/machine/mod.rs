@@ -15,10 +15,10 @@ mod checks;
 mod config;
 mod gateways;
 mod job;
-mod line;
 mod neighbours;
 mod old_pings;
 mod patience;
+mod promised;
 mod provers;
 mod queue;
 mod reports;
@@ -40,14 +40,14 @@ use tally_proof::Verifier;
 use tally_protocol::{Genesis, PublicKey, Requirements};
 
 use self::attempts::{Made, Strikes};
-use self::chain::Chain;
+use self::chain::References;
 pub use self::config::Config;
 use self::gateways::Gateway;
 pub use self::job::{Call, Job, JobKey, Request, key_of};
 use self::job::{Entry, Stage};
-use self::line::Line;
 use self::neighbours::Neighbours;
 use self::patience::Patience;
+use self::promised::PromisedQueue;
 use self::provers::Provers;
 use self::queue::Queue;
 use self::reports::Reports;
@@ -73,7 +73,7 @@ pub struct Dispatcher {
     genesis: Genesis,
     tickets: TicketKey,
     verifier: Verifier,
-    chain: Chain,
+    chain: References,
     block_interval: Duration,
     is_stopping: bool,
 
@@ -90,7 +90,7 @@ pub struct Dispatcher {
     shares: Shares,
     /// The jobs that have not started, by deadline and arrival.
     deadlines: BTreeMap<(Time, u64), JobKey>,
-    line: Line,
+    promised: PromisedQueue,
     /// Jobs whose attempt was lost or is slow. They go before the queue.
     retries: VecDeque<JobKey>,
     /// Jobs that wait for a prover known to have been alive after that time.
@@ -177,7 +177,7 @@ impl Dispatcher {
             genesis: genesis.clone(),
             tickets: TicketKey::new(ticket_key),
             verifier: Verifier::new(genesis.clone()),
-            chain: Chain::default(),
+            chain: References::default(),
             block_interval: Duration::ZERO,
             is_stopping: false,
             jobs: HashMap::default(),
@@ -189,7 +189,7 @@ impl Dispatcher {
             queue: Queue::default(),
             shares: Shares::default(),
             deadlines: BTreeMap::new(),
-            line: Line::default(),
+            promised: PromisedQueue::default(),
             retries: VecDeque::new(),
             suspects: VecDeque::new(),
             unchecked: VecDeque::new(),
@@ -310,7 +310,7 @@ impl Dispatcher {
         self.check_the_waiting(now);
         self.release_suspects(now);
         self.fill_slots(now);
-        self.share_the_line(now);
+        self.share_promised_jobs(now);
         self.send_echo(now);
         self.call_provers(now);
         self.note_use(now);
@@ -332,7 +332,7 @@ impl Dispatcher {
             self.longest_sample = self.lease_time() * 2;
             self.turned_away.forget_absent(now);
             self.departed.forget_old(now);
-            self.line.free_expired_room(now);
+            self.promised.free_expired_room(now);
             self.strikes.retain(|_, strikes| strikes.until > now);
         }
     }
@@ -367,7 +367,7 @@ impl Dispatcher {
             Stage::Queued { class, rank } => {
                 self.queue.remove(class, rank);
                 if let Some(due) = entry.due {
-                    self.line.remove(due, arrival);
+                    self.promised.remove(due, arrival);
                 }
                 if entry.queued_as().is_none() {
                     self.shares.remove(entry.applicant.account, key);
@@ -384,7 +384,7 @@ impl Dispatcher {
             Stage::Queued { class, rank } => {
                 self.queue.push(class, rank, key, bytes);
                 if let Some(due) = entry.due {
-                    self.line.insert(due, arrival, key);
+                    self.promised.insert(due, arrival, key);
                 }
             }
             Stage::Passing | Stage::Started(_) => {}

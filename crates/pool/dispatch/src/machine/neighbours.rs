@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tally_pool_link::needs::{self, LineNeed};
+use tally_pool_link::needs::{self, PromisedNeed};
 use tally_pool_link::wire::{self, MAX_DISPATCHERS, Status};
 
 use super::balance::LONG_QUEUE;
@@ -68,14 +68,14 @@ impl Dispatcher {
         in_use.map(|it| (it, self.neighbours.all.get(&it).map(|(_, status)| status)))
     }
 
-    pub(super) fn other_lines(&self, now: Time) -> Vec<LineNeed> {
-        let line = |(dispatcher, status): (u32, Option<&Status>)| {
-            Some(LineNeed {
+    pub(super) fn other_needs(&self, now: Time) -> Vec<PromisedNeed> {
+        let queue = |(dispatcher, status): (u32, Option<&Status>)| {
+            Some(PromisedNeed {
                 dispatcher,
                 slots: status?.slots,
                 need: status?.need?,
             })
         };
-        self.others_in_use(now).filter_map(line).collect()
+        self.others_in_use(now).filter_map(queue).collect()
     }
 }

@@ -68,7 +68,7 @@ impl Dispatcher {
             wait_us: self.queueing_time(now, Class::Payment, now).as_micros() as u64,
             demand: self.demand_seen(now, self.index).unwrap_or(0),
             prover_delay_us: self.echoes.usual().as_micros() as u64,
-            need: Some(self.line.need()),
+            need: Some(self.promised.need()),
             has_near_gateway: self.fresh_pings(now).any(|it| it.is_near),
         }
     }

@@ -108,14 +108,14 @@ impl Dispatcher {
             account.next_place[class] = place + gap;
             self.queue_at(key, class, place.min(now + MAX_SENIORITY), true);
         }
-        self.try_to_join_line(now, key);
+        self.try_to_promise(now, key);
         self.quote(now, key);
     }
 
     /// Gives the prover the job whose turn it is. False if the queue is empty.
     pub(super) fn start_next_queued(&mut self, now: Time, prover: LinkId) -> bool {
         let class = self.queue.next_class(self.config.claim_every);
-        let in_line = self.next_in_line(now);
+        let in_line = self.next_promised(now);
         let Some(key) = in_line.or_else(|| self.queue.next(class)) else {
             return false;
         };
@@ -129,7 +129,7 @@ impl Dispatcher {
         let first = (self.shares.jobs_of(entry.applicant.account).iter())
             .find(|it| it.class == class || is_void_below(it))
             .filter(|_| entry.check == Check::Passed)
-            // The line's turns are counted, so only its own jobs get them.
+            // The promised queue's turns are counted, so only its own jobs get them.
             .filter(|it| in_line.is_none() || self.jobs[&it.key].due.is_some())
             .map_or(key, |it| it.key);
         if first != key {

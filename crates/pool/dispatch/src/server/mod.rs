@@ -40,7 +40,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     };
     let saving = server.last_header.clone().run(folder.clone());
     let _saving = AbortOnDropHandle::new(tokio::spawn(saving));
-    let _witness = AbortOnDropHandle::new(tokio::spawn(tally_node::witness::task(&folder)?));
+    let _witness = AbortOnDropHandle::new(tokio::spawn(tally_node::observer::task(&folder)?));
     monitor::publish_status(server.shared.clone());
     let (ticket_key, shared) = (
         folder.keep_reading(NodeFolder::ticket_key)?,

@@ -113,7 +113,7 @@ fn keep_paying(pool: &mut Pool, phones: usize, mut pay: impl FnMut(&mut Pool, Re
     }
 }
 
-/// Jobs that were promised at a lost dispatcher join the line whatever it holds.
+/// Jobs that were promised at a lost dispatcher join the promised queue whatever it holds.
 #[test]
 fn promises_that_have_moved_here_are_kept_and_cost_no_later_one_its_deadline() {
     for job in [claim, of_one_chain] {
@@ -230,7 +230,7 @@ fn every_job_whose_longest_wait_can_be_promised_outlasts_a_busy_spell() {
         assert_proved(&pool, &promised);
         assert!(promised.len() >= fewest, "{promised:?}");
     }
-    // They come at once, and the later payments want places in the line too.
+    // They come at once, and the later payments want places in the promised queue too.
     for (job, fewest) in cases {
         let (mut pool, time_left) = (Pool::new(1, 1), secs(70));
         (0..150).for_each(|it| pool.ask(checked(time_left, job(it))));
@@ -279,7 +279,7 @@ fn a_burst_of_short_chains_is_promised_no_more_than_the_pool_can_prove() {
     }
 }
 
-/// An overload turns no job away that has moved, so the line meets every one of these.
+/// An overload turns no job away that has moved, so the promised queue meets every one of these.
 fn checked(time_left: Duration, request: Request) -> Request {
     Request {
         time_left,

@@ -8,7 +8,7 @@ use prost::Message;
 use tally_dispatch::frames::SILENCE;
 use tally_dispatch::machine::{self, Config, Dispatcher, testing};
 use tally_pool_link::wire::{self, answer, from_gateway, to_prover};
-use tally_pool_link::{self as link, Command, Event, Job, Lane, Router, Start, Time};
+use tally_pool_link::{self as link, Command, Event, Job, LinkKind, Router, Start, Time};
 use tally_protocol::testing::{TestNetwork, opening_fields};
 use tally_protocol::{AccountId, IntentFields, Namespace, Nullifier};
 use tally_prover::slots::{self, Connection, Slots};
@@ -724,7 +724,7 @@ impl World {
                         self.moves += u32::from(has_moved);
                         let is_far = !self.is_near(gateway, dispatcher as usize);
                         self.crossings[0] += u64::from(is_job && is_far);
-                        let link = link + u64::from(lane == Lane::Bulk);
+                        let link = link + u64::from(lane == LinkKind::Bulk);
                         self.writes += u64::from(written.insert(link));
                         self.send_to_dispatcher(
                             dispatcher as usize,

@@ -10,7 +10,7 @@ use super::{Alarm, NodeId, Policy, Time, policy};
 
 /// A node that is away for longer is not just moving to another dispatcher: order its replacement.
 const REPLACE_AFTER: Duration = Duration::from_secs(10);
-/// The most nodes in one command, which bounds its line.
+/// The most nodes in one command, which bounds its command line.
 const MAX_NODES_A_COMMAND: usize = 100;
 /// For starts and for stops, each by themselves, so that stops that hang hold up no start.
 const MAX_COMMANDS_AT_ONCE: usize = 10;
@@ -30,7 +30,7 @@ pub enum Action {
 
 /// What a restarted scaler must know so as not to order the same capacity again.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Roster {
+pub struct FleetRecord {
     next_id: u32,
     nodes: Vec<(NodeId, Stage)>,
 }
@@ -106,7 +106,7 @@ pub struct Fleet {
 
 impl Fleet {
     /// An order that was under way counts as placed until the provider has had time to list it.
-    pub fn new(now: Time, roster: Roster, zones: u32) -> Self {
+    pub fn new(now: Time, roster: FleetRecord, zones: u32) -> Self {
         let restore = |&(id, stage): &(NodeId, Stage)| {
             let stage = if stage == Stage::Ordering {
                 Stage::Joining
@@ -134,13 +134,13 @@ impl Fleet {
         fleet
     }
 
-    pub fn roster(&self) -> Roster {
+    pub fn roster(&self) -> FleetRecord {
         let nodes = self
             .nodes
             .iter()
             .map(|(&id, node)| (id, node.stage))
             .collect();
-        Roster {
+        FleetRecord {
             next_id: self.next_id,
             nodes,
         }

@@ -20,7 +20,7 @@ use tally_dispatch::machine::Figures;
 pub use tally_dispatch::machine::Time;
 
 pub use self::alarm::Alarm;
-pub use self::fleet::{Action, Counts, Fleet, Roster};
+pub use self::fleet::{Action, Counts, Fleet, FleetRecord};
 pub use self::history::History;
 pub use self::policy::{Policy, Spike};
 pub use self::sizer::Reasons;
@@ -118,7 +118,7 @@ pub struct Scaler {
 
 impl Scaler {
     /// `now` is the time since the Unix epoch, which ties the history to the time of day.
-    pub fn new(now: Time, policy: Policy, history: History, roster: Roster) -> Self {
+    pub fn new(now: Time, policy: Policy, history: History, roster: FleetRecord) -> Self {
         Self {
             sizer: Sizer::new(history),
             fleet: Fleet::new(now, roster, policy.zones),

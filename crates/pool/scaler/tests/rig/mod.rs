@@ -3,7 +3,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tally_dispatch::machine::Figures;
-use tally_scaler::machine::{Action, History, NodeId, Policy, Reading, Roster, Scaler, TICK, Time};
+use tally_scaler::machine::{
+    Action, FleetRecord, History, NodeId, Policy, Reading, Scaler, TICK, Time,
+};
 
 pub const START: Time = Time::from_secs(100 * 24 * 3600);
 const JOIN: Duration = Duration::from_secs(150);
@@ -37,7 +39,7 @@ impl Rig {
     pub fn with(nodes: u32, policy: Policy, history: History) -> Self {
         Self {
             now: START,
-            scaler: Scaler::new(START, policy, history, Roster::default()),
+            scaler: Scaler::new(START, policy, history, FleetRecord::default()),
             cloud: (0..nodes).map(|node| (NodeId(node), START)).collect(),
             figures: Figures {
                 proof_time: Duration::from_millis(200),

@@ -8,7 +8,7 @@ use tally_protocol::{AccountLeaf, CheckedHeader, EMPTY_COMMITMENT, Hash};
 
 use super::{
     CallId, Change, Core, Event,
-    calls::{Lane, Question},
+    calls::{Question, Topic},
     currency::Currency,
     governing::Governing,
     holds::Party,
@@ -73,9 +73,9 @@ impl Work {
     /// Nothing is built until an account proof that is asked for after now has been read.
     pub fn mark_stale(&mut self, core: &Core) {
         self.account.needed = core.next_call;
-        let asked = self.calls.on(Lane::Account);
+        let asked = self.calls.on(Topic::Account);
         if asked.is_some_and(|it| matches!(it.call, Call::Account(_)) && it.sent_at.is_some()) {
-            self.calls.cancel(Lane::Account);
+            self.calls.cancel(Topic::Account);
         }
     }
 
@@ -113,7 +113,7 @@ struct Walk {
 
 impl Step<'_> {
     pub fn read_account(&mut self) {
-        if self.is_asking(Lane::Account) {
+        if self.is_asking(Topic::Account) {
             return;
         }
         let account = self.core.keys.account();
@@ -151,7 +151,7 @@ impl Step<'_> {
             }
             return;
         };
-        self.ask(Lane::Account, call);
+        self.ask(Topic::Account, call);
     }
 
     pub fn account_answer(&mut self, question: &Question, answer: Answer) -> Result<(), Refusal> {
@@ -252,7 +252,7 @@ impl Step<'_> {
         let failed_at = reader.walk.take().map(|it| it.nonce);
         reader.stuck_at = failed_at.into_iter().chain(reader.stuck_at).min();
         self.work.mark_stale(self.core);
-        let question = self.question(Lane::Account, Call::Account(self.core.keys.account()));
+        let question = self.question(Topic::Account, Call::Account(self.core.keys.account()));
         self.retry(question, refusal);
     }
 

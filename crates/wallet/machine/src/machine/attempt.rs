@@ -11,7 +11,7 @@ use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER};
 use super::{
     Event,
     build::FIRST_ATTEMPT,
-    calls::{Lane, Question, millis},
+    calls::{Question, Topic, millis},
     chain::{Attempt, Device, EARLIER_RUN, Goal, Serial},
     clock::to_ms,
     verdicts::DEADLINE_SLACK,
@@ -62,7 +62,7 @@ impl Step<'_> {
             patience_ms: 0,
         };
         self.expose(serial);
-        Some(self.question(Lane::Attempt(serial), call))
+        Some(self.question(Topic::Attempt(serial), call))
     }
 
     /// The attempt is about to leave the device. Only then can it commit, so only that puts off a
@@ -152,11 +152,11 @@ impl Step<'_> {
             it.sent_at.is_none() && matches!(it.call, Call::Prove { .. } | Call::Submit { .. })
         };
         let paused: Vec<_> = (attempts.rev().skip_while(|it| it.receipt.is_none()))
-            .filter(|it| calls.on(Lane::Attempt(it.serial)).is_some_and(is_paused))
+            .filter(|it| calls.on(Topic::Attempt(it.serial)).is_some_and(is_paused))
             .map(|it| (it.serial, it.signed.intent.bytes().clone()))
             .collect();
         for (serial, intent) in paused {
-            self.ask(Lane::Attempt(serial), Call::Outcome { intent, wait_ms: 0 });
+            self.ask(Topic::Attempt(serial), Call::Outcome { intent, wait_ms: 0 });
         }
     }
 
@@ -234,7 +234,7 @@ impl Step<'_> {
             wait_ms: millis(wait).min(MAX_WAIT_MS),
         };
         let keys = promised.map(|_| attempt.keys.clone());
-        let mut question = self.question(Lane::Attempt(serial), call);
+        let mut question = self.question(Topic::Attempt(serial), call);
         if let Some(sent_at) = asked.sent_at.filter(|_| !first) {
             question.ask_at = sent_at + HICCUP;
         }
@@ -367,7 +367,7 @@ impl Step<'_> {
             _ => return,
         }
         // A device that has found itself too slow has gone back to the pool already.
-        if !self.is_asking(Lane::Attempt(serial))
+        if !self.is_asking(Topic::Attempt(serial))
             && let Some(again) = self.prove_question(serial)
         {
             self.retry(again, refusal);

@@ -26,9 +26,9 @@ const HELD_AFTER: Duration = PHONE_ROUND_TRIP.saturating_mul(2);
 /// A server's hint is not taken beyond this.
 const LONGEST_HINT: Duration = RETRY_PAUSE.saturating_mul(60);
 
-/// Each lane has one question out at a time, and none waits for another's.
+/// Each topic has one question out at a time, and none waits for another's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lane {
+pub(super) enum Topic {
     Account,
     /// A page of the mailbox as it is now.
     Page,
@@ -58,7 +58,7 @@ pub(super) enum Lane {
 #[derive(Clone)]
 pub(super) struct Question {
     pub id: CallId,
-    pub lane: Lane,
+    pub topic: Topic,
     pub call: Call,
     /// No answer from a lower height is taken.
     pub min_height: u64,
@@ -108,15 +108,15 @@ impl Question {
     }
 
     fn waiting_attempt(&self) -> Option<Serial> {
-        match self.lane {
-            Lane::Attempt(serial) if self.waits_its_turn => Some(serial),
+        match self.topic {
+            Topic::Attempt(serial) if self.waits_its_turn => Some(serial),
             _ => None,
         }
     }
 
     fn longest_pause(&self) -> Duration {
-        match self.lane {
-            Lane::Subscription => {
+        match self.topic {
+            Topic::Subscription => {
                 (RETRY_PAUSE * (1 + self.failures / FAILURES_A_STEP)).min(LONGEST_IDLE_PAUSE)
             }
             _ => RETRY_PAUSE,
@@ -132,7 +132,7 @@ pub(super) struct Calls {
     turns: u32,
     next_turn_at: Time,
     /// The question whose turn it is, and when it counts as held by a server that works.
-    turn: Option<(Lane, Time)>,
+    turn: Option<(Topic, Time)>,
 }
 
 impl Calls {
@@ -140,22 +140,22 @@ impl Calls {
         self.open.is_empty()
     }
 
-    pub fn on(&self, lane: Lane) -> Option<&Question> {
-        self.open.iter().find(|question| question.lane == lane)
+    pub fn on(&self, topic: Topic) -> Option<&Question> {
+        self.open.iter().find(|question| question.topic == topic)
     }
 
     pub fn get(&self, id: CallId) -> Option<&Question> {
         self.open.iter().find(|question| question.id == id)
     }
 
-    /// Replaces whatever the lane held.
+    /// Replaces whatever the topic held.
     pub fn put(&mut self, question: Question) {
-        self.cancel(question.lane);
+        self.cancel(question.topic);
         self.open.push(question);
     }
 
-    pub fn cancel(&mut self, lane: Lane) {
-        self.open.retain(|question| question.lane != lane);
+    pub fn cancel(&mut self, topic: Topic) {
+        self.open.retain(|question| question.topic != topic);
     }
 
     pub fn take(&mut self, id: CallId) -> Option<Question> {
@@ -169,7 +169,7 @@ impl Calls {
         question.failures = question.failures.saturating_add(1);
         (question.sent_at, question.needs_pause) = (None, true);
         question.waits_its_turn = question.failures > 1;
-        self.turn.take_if(|(lane, _)| *lane == question.lane);
+        self.turn.take_if(|(topic, _)| *topic == question.topic);
         self.put(question);
     }
 
@@ -177,7 +177,7 @@ impl Calls {
     pub fn retry_now(&mut self) {
         self.answered();
         let is_paused =
-            |it: &&mut Question| it.sent_at.is_none() && !matches!(it.lane, Lane::Attempt(_));
+            |it: &&mut Question| it.sent_at.is_none() && !matches!(it.topic, Topic::Attempt(_));
         for question in self.open.iter_mut().filter(is_paused) {
             (question.ask_at, question.failures) = (Time::ZERO, question.failures.min(1));
         }
@@ -186,7 +186,7 @@ impl Calls {
     /// The network works, so every question goes at its own time. If an attempt has got through on
     /// its turn, its descendants follow at once, and in their order.
     pub fn answered(&mut self) {
-        if let Some((Lane::Attempt(_), _)) = self.turn.take() {
+        if let Some((Topic::Attempt(_), _)) = self.turn.take() {
             self.open.sort_by_key(Question::waiting_attempt);
             let descendants = self
                 .open
@@ -227,11 +227,11 @@ impl Calls {
         }
         let index = self.due_times().position(|at| at <= now)?;
         if std::mem::take(&mut self.open[index].waits_its_turn) {
-            self.turn = Some((self.open[index].lane, now + HELD_AFTER));
+            self.turn = Some((self.open[index].topic, now + HELD_AFTER));
             self.turns = self.turns.saturating_add(1);
             self.next_turn_at = now + pause(RETRY_PAUSE, self.turns, rng);
         }
-        let is_attempt = |it: &&Question| matches!(it.lane, Lane::Attempt(_));
+        let is_attempt = |it: &&Question| matches!(it.topic, Topic::Attempt(_));
         let ahead = self.open[..index].iter().filter(is_attempt);
         let bytes: usize = ahead.chain([&self.open[index]]).map(Question::bytes).sum();
         let transfer = Duration::from_millis(1000 * bytes as u64 / SLOWEST_BYTES_PER_SECOND);

@@ -8,7 +8,7 @@ use tally_protocol::{CheckedReceipt, Hash, IntentId, MAX_NOTES, Reference, Signa
 
 use super::{
     Core, Exposure,
-    calls::Lane,
+    calls::Topic,
     orders::{Stage, Voiding},
     paths::Inputs,
     turns::Priority,
@@ -155,7 +155,7 @@ struct Abandoned {
 
 /// The first attempt extends the account's state, as the wallet has read it.
 #[derive(Clone, Default)]
-pub(super) struct Chain {
+pub(super) struct AttemptChain {
     pub attempts: VecDeque<Attempt>,
     built: u64,
     /// One of its attempts has, so the link carries them.
@@ -199,7 +199,7 @@ pub(super) struct Chain {
     pub quoted_wait: Duration,
 }
 
-impl Chain {
+impl AttemptChain {
     pub fn next_serial(&mut self) -> Serial {
         self.built += 1;
         self.last_serial()
@@ -277,8 +277,8 @@ impl Work {
     }
 
     pub fn end_calls(&mut self, serial: Serial) {
-        self.calls.cancel(Lane::Attempt(serial));
-        self.calls.cancel(Lane::Reference(serial));
+        self.calls.cancel(Topic::Attempt(serial));
+        self.calls.cancel(Topic::Reference(serial));
     }
 }
 

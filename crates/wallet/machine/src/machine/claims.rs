@@ -8,9 +8,9 @@ use tally_protocol::{AccountId, BULK_CLAIM_NOTES, MAX_NOTES};
 
 use super::{
     CallId, HeldNote, Wallet,
-    budget::Budget,
     build::Plan,
-    calls::Lane,
+    calls::Topic,
+    cap_room::CapRoom,
     chain::{Attempt, Goal},
     clock::to_ms,
     notes::Entry,
@@ -64,7 +64,7 @@ fn position(entry: &Entry) -> u64 {
 /// Up to `most` of the `notes`: the first, or under a cap the smallest.
 fn those_that_fit<'a>(
     notes: impl Iterator<Item = &'a Entry>,
-    mut budget: Budget,
+    mut budget: CapRoom,
     most: usize,
 ) -> Vec<u64> {
     if !budget.has_cap() {
@@ -189,7 +189,7 @@ impl Step<'_> {
 
     fn plan_safe_claim(
         &mut self,
-        budget: Budget,
+        budget: CapRoom,
         is_own_job: impl Fn(&&Entry) -> bool,
     ) -> Option<Plan> {
         let notes = self.safe_due_notes().filter(is_own_job);
@@ -239,7 +239,7 @@ impl Step<'_> {
     /// Whatever is built on it dies if it loses, and is then built again ahead of the next one.
     fn plan_contested_claim(
         &mut self,
-        budget: Budget,
+        budget: CapRoom,
         is_own_job: impl Fn(&&Entry) -> bool,
     ) -> Option<Plan> {
         let (notes, contests) = (&self.core.notes, &self.work.contests);
@@ -278,7 +278,7 @@ impl Step<'_> {
             self.look_up_soon(locked.collect());
         }
         if self.core.tip.is_none() || self.has_reached(at) {
-            self.ask_once(Lane::Tip, Call::TIP);
+            self.ask_once(Topic::Tip, Call::TIP);
         }
     }
 

@@ -9,7 +9,7 @@ use tally_timing::{READING_LIFE, RETRY_PAUSE};
 use super::{
     BlockMark,
     build::FIRST_ATTEMPT,
-    calls::{Lane, Question},
+    calls::{Question, Topic},
     work::{Step, unsound},
 };
 use crate::Time;
@@ -54,7 +54,7 @@ impl Step<'_> {
     pub fn needs_recent_tip(&mut self) -> bool {
         let recent = self.has_recent_tip();
         if !recent {
-            self.ask_once(Lane::Tip, Call::TIP);
+            self.ask_once(Topic::Tip, Call::TIP);
         }
         !recent
     }
@@ -65,7 +65,7 @@ impl Step<'_> {
         let is_moving = (self.work.chain.moved_at).is_some_and(|at| self.now <= at + RECENT);
         let next_at = self.core.tip_at() + self.genesis().shortest_interval();
         if !is_moving && self.has_reached(next_at) {
-            self.ask_once(Lane::Tip, Call::TIP);
+            self.ask_once(Topic::Tip, Call::TIP);
         }
         !is_moving
     }

@@ -10,7 +10,7 @@ use tally_api::{Call, Cause, NotesPage, Refusal};
 
 use super::{
     Change, Event, HeldNote,
-    calls::{Lane, Question},
+    calls::{Question, Topic},
     paths::{block_of, positions},
     work::{Step, unsound},
 };
@@ -56,8 +56,8 @@ impl Step<'_> {
     pub fn ask_for_dates(&mut self) {
         let positions = self.work.undated.notes.keys().take(NOTES_TO_DATE);
         match Vec::from_iter(positions.copied()) {
-            none if none.is_empty() => self.work.calls.cancel(Lane::Dates),
-            positions => self.ask_once(Lane::Dates, Call::NotePaths(positions)),
+            none if none.is_empty() => self.work.calls.cancel(Topic::Dates),
+            positions => self.ask_once(Topic::Dates, Call::NotePaths(positions)),
         }
     }
 

@@ -9,8 +9,8 @@ use tally_timing::SLOWEST_ANSWER;
 
 use super::{
     DeviceJob, Event, Output,
-    calls::{Lane, Question},
-    chain::{Attempt, Chain, Device, Goal, Serial},
+    calls::{Question, Topic},
+    chain::{Attempt, AttemptChain, Device, Goal, Serial},
     work::{Step, unsound},
 };
 
@@ -29,7 +29,7 @@ const PULSE: Duration = Duration::from_secs(1);
 /// What a signer has for a claim or a void: an order's usual give-up time.
 const LONGEST_SIGNING: Duration = Duration::from_secs(120);
 
-impl Chain {
+impl AttemptChain {
     pub fn proved(&mut self, id: IntentId, proof: Option<Bytes>) {
         if let Some(attempt) = self.attempts.iter_mut().find(|it| it.id() == id)
             && let Device::Proving {
@@ -144,14 +144,14 @@ impl Step<'_> {
             match attempt.device.clone() {
                 Device::Nothing | Device::Submitted { .. } => {
                     debug_assert!(
-                        attempt.receipt.is_some() || self.is_asking(Lane::Attempt(serial))
+                        attempt.receipt.is_some() || self.is_asking(Topic::Attempt(serial))
                     );
                 }
                 Device::Wanted(at) => {
                     let anchor = attempt.signed.witness.anchor_height();
                     if is_free && self.has_reached(at) {
                         let call = anchor.map_or(Call::TIP, |block| Call::BlockPath { block });
-                        self.ask_once(Lane::Reference(serial), call);
+                        self.ask_once(Topic::Reference(serial), call);
                     }
                     is_free = false;
                 }
@@ -174,7 +174,7 @@ impl Step<'_> {
                         reference,
                         proof,
                     };
-                    self.ask(Lane::Attempt(serial), call);
+                    self.ask(Topic::Attempt(serial), call);
                 }
                 // An order's give-up time ends the wait for its signature. Nothing else would end this one.
                 Device::Signing => {
@@ -199,14 +199,14 @@ impl Step<'_> {
     }
 
     fn miss_proof(&mut self, serial: Serial) {
-        if !self.is_asking(Lane::Attempt(serial)) {
+        if !self.is_asking(Topic::Attempt(serial)) {
             self.tell(Event::ProofMissed);
             self.send_to_pool(serial);
         }
     }
 
     fn fall_back_on_pool(&mut self, serial: Serial) {
-        if !self.is_asking(Lane::Attempt(serial)) {
+        if !self.is_asking(Topic::Attempt(serial)) {
             self.send_to_pool(serial);
         }
     }

@@ -12,7 +12,7 @@ use tally_timing::SLOWEST_ANSWER;
 
 use super::{
     Event, Limit, Wallet,
-    calls::Lane,
+    calls::Topic,
     chain::{Attempt, Goal, Serial},
     orders::Stage,
     work::Step,
@@ -131,7 +131,7 @@ impl Step<'_> {
         }
         if full_pool.is_some() {
             // The answer says whether the pool has room by now.
-            if !self.is_asking(Lane::Account) {
+            if !self.is_asking(Topic::Account) {
                 self.work.account.read_by(self.now);
             }
             return;
@@ -171,7 +171,7 @@ impl Step<'_> {
     pub fn overtake_waiting_voids(&mut self) {
         let (attempts, orders) = (&self.work.chain.attempts, &self.work.orders);
         let is_held_up = |it: &Attempt| {
-            let call = self.work.calls.on(Lane::Attempt(it.serial));
+            let call = self.work.calls.on(Topic::Attempt(it.serial));
             it.is_queued() || call.is_some_and(|it| it.failures > 0)
         };
         let holds_up_a_caller = |it: &&Attempt| {

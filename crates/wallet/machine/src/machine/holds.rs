@@ -11,8 +11,8 @@ use tally_timing::PROOF;
 
 use super::{
     Change, Event, HeldNote, Wallet,
-    budget::Budget,
     build::Plan,
+    cap_room::CapRoom,
     chain::Goal,
     clock::to_ms,
     notes::Entry,
@@ -178,7 +178,7 @@ impl Step<'_> {
     /// The positions of the free holds that the next transaction is to capture.
     ///
     /// Its deadline is their soonest expiry. So those that may not last go after the others.
-    fn holds_to_capture(&self, mut budget: Budget) -> BTreeSet<u64> {
+    fn holds_to_capture(&self, mut budget: CapRoom) -> BTreeSet<u64> {
         let free = self.front_captures().filter_map(|(_, capture)| {
             let entry = self.core.notes.get(capture.position);
             let (_, expires_ms) = entry.filter(|it| it.is_free())?.live_hold?;

@@ -8,7 +8,7 @@ use tally_timing::SLOWEST_ANSWER;
 
 use super::{
     BlockMark, CallId, Change, Core, Event, Progress,
-    calls::{Lane, Question},
+    calls::{Question, Topic},
     chain::Serial,
     clock::to_ms,
     work::{Step, Work, unsound},
@@ -62,7 +62,7 @@ impl Checks {
 
 impl Work {
     pub fn retry(&mut self, core: &Core, now: Time, mut question: Question, hint: Duration) {
-        if question.lane == Lane::Subscription {
+        if question.topic == Topic::Subscription {
             self.checks.was_interrupted = true;
             // Only an answer's header can show a restore, and no note may come to bring one.
             if let Call::Notes { wait_ms, .. } = &mut question.call {
@@ -80,7 +80,7 @@ impl Step<'_> {
     pub fn check_blocks(&mut self) {
         for index in 0..self.work.checks.open.len() {
             let block = self.work.checks.open[index].height;
-            self.ask_once(Lane::Check(block), Call::Header { block: Some(block) });
+            self.ask_once(Topic::Check(block), Call::Header { block: Some(block) });
         }
     }
 

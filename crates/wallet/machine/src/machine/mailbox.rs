@@ -12,7 +12,7 @@ use tally_protocol::{AccountId, FIRST_VERSION, Hash};
 
 use super::{
     CallId, Change, Event, HeldNote, Wallet,
-    calls::{Lane, Question},
+    calls::{Question, Topic},
     holds::Party,
     lost_addresses::Searches,
     paths::{Paths, block_of, positions},
@@ -123,7 +123,7 @@ impl Step<'_> {
     pub fn read_mailbox(&mut self) {
         let wants_page = mem::take(&mut self.work.mailbox.wants_page);
         if !self.work.mailbox.is_subscribed() {
-            self.work.calls.cancel(Lane::Subscription);
+            self.work.calls.cancel(Topic::Subscription);
             self.stop_reading_ahead();
         }
         let has_old_tip = self
@@ -141,17 +141,17 @@ impl Step<'_> {
             || (subscribed && self.reads_old_mailbox() && !has_old_tip)
         {
             // A subscription that is out stays out, since a gateway would go on holding it.
-            self.ask_for_notes(Lane::Page, 0);
+            self.ask_for_notes(Topic::Page, 0);
         } else if self.work.mailbox.has_more && self.work.mailbox.watching {
             // Only a call that does not wait shows how quick the link is.
-            self.ask_for_notes(Lane::Page, 0);
-        } else if subscribed && !self.is_asking(Lane::Page) {
+            self.ask_for_notes(Topic::Page, 0);
+        } else if subscribed && !self.is_asking(Topic::Page) {
             let wait_ms = if self.reads_old_mailbox() {
                 OLD_WAIT_MS
             } else {
                 MAX_WAIT_MS
             };
-            self.ask_for_notes(Lane::Subscription, wait_ms);
+            self.ask_for_notes(Topic::Subscription, wait_ms);
         }
         self.look_up_suspects();
     }
@@ -162,8 +162,8 @@ impl Step<'_> {
         was_upgraded && self.core.progress.old_cursor != u64::MAX
     }
 
-    fn ask_for_notes(&mut self, lane: Lane, wait_ms: u32) {
-        if self.is_asking(lane) {
+    fn ask_for_notes(&mut self, topic: Topic, wait_ms: u32) {
+        if self.is_asking(topic) {
             return;
         }
         let (keys, progress) = (&self.core.keys, &self.core.progress);
@@ -177,7 +177,7 @@ impl Step<'_> {
             limit: MAX_ITEMS as u32,
             wait_ms,
         };
-        self.ask(lane, call);
+        self.ask(topic, call);
     }
 
     pub fn mailbox_answer(&mut self, question: &Question, page: NotesPage) -> Result<(), Refusal> {
@@ -410,11 +410,11 @@ impl Step<'_> {
     }
 
     pub fn is_looking_up_notes(&self) -> bool {
-        self.is_asking(Lane::Nullifiers) || !self.work.mailbox.suspects.is_empty()
+        self.is_asking(Topic::Nullifiers) || !self.work.mailbox.suspects.is_empty()
     }
 
     fn look_up_suspects(&mut self) {
-        if self.is_asking(Lane::Nullifiers) {
+        if self.is_asking(Topic::Nullifiers) {
             return;
         }
         let (genesis, mailbox) = (self.headers.genesis(), &mut self.work.mailbox);
@@ -429,7 +429,7 @@ impl Step<'_> {
             }
         }
         if !nullifiers.is_empty() {
-            self.ask(Lane::Nullifiers, Call::Nullifiers(nullifiers));
+            self.ask(Topic::Nullifiers, Call::Nullifiers(nullifiers));
         }
     }
 

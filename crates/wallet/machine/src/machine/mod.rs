@@ -17,10 +17,10 @@
 
 mod account;
 mod attempt;
-mod budget;
 mod build;
 mod calls;
 mod cancels;
+mod cap_room;
 mod chain;
 mod claims;
 mod clock;
@@ -67,7 +67,7 @@ use tally_kernel::{AccountState, Address};
 use tally_protocol::{AccountId, CheckedHeader, Genesis, Hash, HeaderChecker, IntentId, Keyring};
 
 use self::{
-    calls::Lane,
+    calls::Topic,
     chain::EARLIER_RUN,
     notes::Notes,
     orders::{Pending, Stage, Voiding},
@@ -291,8 +291,8 @@ impl Wallet {
     /// The attempt that `call` submits or waits for.
     pub fn attempt_of(&self, call: CallId) -> Option<IntentId> {
         let work = self.work.as_ref()?;
-        match work.calls.get(call)?.lane {
-            Lane::Attempt(serial) => Some(work.chain.get(serial)?.id()),
+        match work.calls.get(call)?.topic {
+            Topic::Attempt(serial) => Some(work.chain.get(serial)?.id()),
             _ => None,
         }
     }

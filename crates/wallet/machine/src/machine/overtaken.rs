@@ -5,7 +5,7 @@ use tally_api::{Call, Refusal};
 use tally_protocol::{Intent, Outcome};
 
 use super::{
-    calls::{Lane, Question},
+    calls::{Question, Topic},
     chain::Serial,
     work::{Step, unsound},
 };
@@ -15,18 +15,18 @@ impl Step<'_> {
     pub fn keep_waiting_for_claim(&mut self, serial: Serial) {
         let work = &mut *self.work;
         let is_out = |it: &&Question| it.sent_at.is_some() && !it.wait().is_zero();
-        let question = work.calls.on(Lane::Attempt(serial)).filter(is_out);
+        let question = work.calls.on(Topic::Attempt(serial)).filter(is_out);
         if let Some((question, claim)) = question.cloned().zip(work.chain.get(serial)) {
             work.chain.raced_built_at = claim.built_at;
-            work.calls.cancel(question.lane);
-            let lane = Lane::Overtaken;
-            work.calls.put(Question { lane, ..question });
+            work.calls.cancel(question.topic);
+            let topic = Topic::Overtaken;
+            work.calls.put(Question { topic, ..question });
         }
     }
 
     /// Whether a lost nonce is most likely that claim's, whose receipt is then on its way.
     pub fn expects_claims_receipt(&self) -> bool {
-        self.is_asking(Lane::Overtaken) && self.work.chain.setbacks == 0
+        self.is_asking(Topic::Overtaken) && self.work.chain.setbacks == 0
     }
 
     /// It is asked once. Any answer but a receipt leaves the wallet to read its account.

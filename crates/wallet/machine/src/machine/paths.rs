@@ -7,7 +7,7 @@ use tally_kernel::map_on_cores;
 use tally_protocol::{BlockPath, CheckedHeader, Header, MAX_NOTES, NotePath};
 
 use super::{
-    calls::{Lane, Question},
+    calls::{Question, Topic},
     chain::MAX_CHAIN,
     notes::{Entry, Notes},
     work::{Step, unsound},
@@ -116,7 +116,7 @@ impl Step<'_> {
         wanted.sort_unstable();
         let inputs = self.work.paths.cover(&wanted);
         if inputs.is_none() && !wanted.is_empty() {
-            self.ask_once(Lane::Paths, Call::NotePaths(wanted));
+            self.ask_once(Topic::Paths, Call::NotePaths(wanted));
         }
         inputs
     }

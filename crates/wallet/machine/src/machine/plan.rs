@@ -8,9 +8,9 @@ use tally_protocol::{BULK_CLAIM_NOTES, MAX_NOTES};
 use tally_timing::RETRY_PAUSE;
 
 use super::{
-    budget::Budget,
     build::Plan,
     calls::pause,
+    cap_room::CapRoom,
     chain::{Attempt, Goal, MAX_CHAIN},
     clock::to_ms,
     notes::Entry,
@@ -382,7 +382,7 @@ impl Step<'_> {
         &mut self,
         notes: Vec<u64>,
         short: u64,
-        mut budget: Budget,
+        mut budget: CapRoom,
     ) -> Option<Inputs> {
         let inputs = self.with_paths(notes.clone())?;
         let mut covered = (inputs.positions.iter()).filter_map(|at| self.core.notes.get(*at));
@@ -411,7 +411,7 @@ impl Step<'_> {
     /// Safe notes that make up `short` within the budget. With no cap, it goes on towards `wanted`.
     fn notes_for(
         &self,
-        budget: Budget,
+        budget: CapRoom,
         short: u64,
         wanted: u64,
         deadline_ms: u64,
@@ -438,7 +438,7 @@ impl Step<'_> {
 
     /// Under a cap, safe notes that add up to `wanted` and keep within it: the largest that fit, or else
     /// the account's own money alone.
-    fn notes_within(&self, budget: Budget, wanted: u64, deadline_ms: u64) -> Option<Vec<u64>> {
+    fn notes_within(&self, budget: CapRoom, wanted: u64, deadline_ms: u64) -> Option<Vec<u64>> {
         let account = self.core.keys.account();
         let choose = |takes_income: bool| {
             let (mut budget, mut positions) = (budget, Vec::new());
@@ -462,7 +462,7 @@ impl Step<'_> {
     fn with_riders(
         &self,
         needed: Option<Inputs>,
-        mut budget: Budget,
+        mut budget: CapRoom,
         deadline_ms: u64,
     ) -> Option<Inputs> {
         let Inputs {

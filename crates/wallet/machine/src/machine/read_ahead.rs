@@ -11,7 +11,7 @@ use tally_timing::SLOWEST_ANSWER;
 
 use super::{
     Wallet,
-    calls::{Lane, Question},
+    calls::{Question, Topic},
     work::Step,
 };
 
@@ -44,7 +44,7 @@ impl Step<'_> {
             .ahead
             .pages
             .range(..=self.core.progress.cursor);
-        pages.any(|(from, _)| self.is_asking(Lane::Ahead(*from)))
+        pages.any(|(from, _)| self.is_asking(Topic::Ahead(*from)))
     }
 
     /// The page that the cursor needs is then asked for in the usual way.
@@ -53,7 +53,7 @@ impl Step<'_> {
             .pages
             .into_keys()
         {
-            self.work.calls.cancel(Lane::Ahead(from));
+            self.work.calls.cancel(Topic::Ahead(from));
         }
     }
 
@@ -69,7 +69,7 @@ impl Step<'_> {
         let (to, more, is_ahead) = (
             page.next_position,
             page.more,
-            question.lane == Lane::Ahead(from),
+            question.topic == Topic::Ahead(from),
         );
         let is_full = more && page.notes.len() > MAX_ITEMS / 2;
         let took = (question.sent_at.filter(|_| question.wait().is_zero()))
@@ -137,7 +137,7 @@ impl Step<'_> {
                 limit: MAX_ITEMS as u32,
                 wait_ms: 0,
             };
-            self.ask(Lane::Ahead(from_position), call);
+            self.ask(Topic::Ahead(from_position), call);
         }
     }
 }

@@ -8,7 +8,7 @@ use tally_protocol::Rulebook;
 
 use super::{
     CallId, Core, Event, Progress, Wallet,
-    calls::Lane,
+    calls::Topic,
     work::{Step, unsound},
 };
 
@@ -65,7 +65,7 @@ impl Wallet {
 impl Step<'_> {
     pub fn read_rulebook(&mut self) {
         if self.work.account.rulebook.is_behind() {
-            self.ask_once(Lane::Rulebook, Call::Genesis);
+            self.ask_once(Topic::Rulebook, Call::Genesis);
         }
     }
 

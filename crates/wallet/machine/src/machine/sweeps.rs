@@ -6,7 +6,7 @@ use std::time::Duration;
 use tally_api::Call;
 use tally_protocol::BULK_CLAIM_NOTES;
 
-use super::{Wallet, calls::Lane, notes::Entry, paths::PathCache, work::Step};
+use super::{Wallet, calls::Topic, notes::Entry, paths::PathCache, work::Step};
 
 /// Replicas keep only recent nullifiers in memory, and a listening wallet holds each waiting note's path.
 const LONGEST_WAIT: Duration = Duration::from_hours(7 * 24);
@@ -72,7 +72,7 @@ impl Step<'_> {
         if !positions.iter().all(has_path) {
             positions.sort_unstable();
             self.work.paths = PathCache::default();
-            self.ask(Lane::Paths, Call::NotePaths(positions));
+            self.ask(Topic::Paths, Call::NotePaths(positions));
         }
     }
 }

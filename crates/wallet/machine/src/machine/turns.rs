@@ -12,7 +12,7 @@ use tally_timing::PROOF;
 
 use super::{
     Wallet,
-    calls::Lane,
+    calls::Topic,
     chain::{Device, Goal},
     work::Step,
 };
@@ -201,7 +201,7 @@ impl Step<'_> {
             && (lost.goal != Goal::Race || mem::take(&mut self.work.turn.has_signer_answered))
         {
             let intent = lost.signed.intent.bytes().clone();
-            self.ask(Lane::Loss, Call::Outcome { intent, wait_ms: 0 });
+            self.ask(Topic::Loss, Call::Outcome { intent, wait_ms: 0 });
         }
     }
 

@@ -10,8 +10,8 @@ use tally_timing::{PHONE_ROUND_TRIP, RoundTrip, SLOWEST_ANSWER, SLOWEST_ROUND_TR
 use super::{
     CallId, Change, Core, Event, Output,
     account::AccountReader,
-    calls::{Calls, Lane, Question, millis},
-    chain::Chain,
+    calls::{Calls, Question, Topic, millis},
+    chain::AttemptChain,
     claims::Contests,
     dates::Undated,
     deferral::Deferral,
@@ -44,7 +44,7 @@ pub(super) struct Work {
     pub sweeps: Sweeps,
     pub spread: Spread,
     pub deferral: Deferral,
-    pub chain: Chain,
+    pub chain: AttemptChain,
     pub checks: Checks,
     pub round_trip: Option<RoundTrip>,
     pub syncing: bool,
@@ -144,35 +144,35 @@ impl<'a> Step<'a> {
                 question.id = core.next_call;
                 core.next_call += 1;
             }
-            if let (Lane::Attempt(serial), Call::Prove { patience_ms, .. }) =
-                (question.lane, &mut question.call)
+            if let (Topic::Attempt(serial), Call::Prove { patience_ms, .. }) =
+                (question.topic, &mut question.call)
                 && let Some(give_up_at) = work.chain.get(serial).and_then(|it| it.give_up_at)
             {
                 *patience_ms = millis(give_up_at.saturating_sub(self.now));
             }
             question.sent_at.get_or_insert(self.now);
-            let min_height = match question.lane {
-                Lane::Probe => 0,
+            let min_height = match question.topic {
+                Topic::Probe => 0,
                 _ => core.progress.seen.height,
             };
             let (call, mut request) = (question.id, question.call.clone().at_least(min_height));
             // The store may be down. A gateway of release 0.5.0 takes no notice of this.
             request.skips_store = (question.failures > 0
                 || work.checks.are_for_a_loss(&core.progress))
-                && matches!((question.lane, &question.call), (Lane::Check(it), Call::Header { block }) if *block == Some(it));
-            if let (Lane::Attempt(serial), Call::Prove { .. }) = (question.lane, &question.call) {
+                && matches!((question.topic, &question.call), (Topic::Check(it), Call::Header { block }) if *block == Some(it));
+            if let (Topic::Attempt(serial), Call::Prove { .. }) = (question.topic, &question.call) {
                 request.is_void = work.chain.get(serial).map(|it| it.is_void);
             }
-            if let (Lane::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
-                (question.lane, &question.call)
+            if let (Topic::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
+                (question.topic, &question.call)
             {
                 request.is_cancel = work.chain.get(serial).and_then(|it| it.is_cancel);
             }
-            if question.lane == Lane::Subscription {
+            if question.topic == Topic::Subscription {
                 request.restored_ms = Some(core.progress.restored_ms);
             }
-            if let (Lane::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
-                (question.lane, &question.call)
+            if let (Topic::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
+                (question.topic, &question.call)
                 && let Some(attempt) = work.chain.get(serial).filter(|_| work.chain.shows_pass)
                 && let Some(first_owner) = core.keys.signer(0, &core.keys.first_owner())
             {
@@ -201,7 +201,7 @@ impl<'a> Step<'a> {
         if handled.is_ok() {
             self.work.calls.answered();
         }
-        let is_repeat = question.lane == Lane::Account && self.work.account.is_repeating();
+        let is_repeat = question.topic == Topic::Account && self.work.account.is_repeating();
         let is_progress = handled.is_ok() && !is_repeat;
         if let Err(refusal) = handled
             && !self.work.checks.voids(call)
@@ -223,45 +223,45 @@ impl<'a> Step<'a> {
             round_trip.observe(self.now.saturating_sub(sent_at));
             self.work.round_trip = Some(round_trip);
         }
-        match question.lane {
-            Lane::Account => self.account_answer(question, answer),
-            Lane::Page | Lane::Subscription | Lane::Ahead(_) => {
+        match question.topic {
+            Topic::Account => self.account_answer(question, answer),
+            Topic::Page | Topic::Subscription | Topic::Ahead(_) => {
                 self.page_answer(question, answer.try_into()?)
             }
-            Lane::Nullifiers => self.nullifiers_answer(question, answer.try_into()?),
-            Lane::Paths => self.paths_answer(question, answer.try_into()?),
-            Lane::Dates => self.dates_answer(question, answer.try_into()?),
-            Lane::Tip => self.check_tip(question, answer.try_into()?).map(drop),
-            Lane::Rulebook => self.rulebook_answer(question.id, answer),
-            Lane::Probe => self.probe_answer(answer.try_into()?),
-            Lane::Check(height) => self.check_answer(height, question, answer.try_into()?),
-            Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),
-            Lane::Overtaken => self.overtaken_answer(question, answer.try_into()?),
-            Lane::Loss => Ok(()),
-            Lane::Reference(serial) => self.reference_answer(serial, question, answer),
+            Topic::Nullifiers => self.nullifiers_answer(question, answer.try_into()?),
+            Topic::Paths => self.paths_answer(question, answer.try_into()?),
+            Topic::Dates => self.dates_answer(question, answer.try_into()?),
+            Topic::Tip => self.check_tip(question, answer.try_into()?).map(drop),
+            Topic::Rulebook => self.rulebook_answer(question.id, answer),
+            Topic::Probe => self.probe_answer(answer.try_into()?),
+            Topic::Check(height) => self.check_answer(height, question, answer.try_into()?),
+            Topic::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),
+            Topic::Overtaken => self.overtaken_answer(question, answer.try_into()?),
+            Topic::Loss => Ok(()),
+            Topic::Reference(serial) => self.reference_answer(serial, question, answer),
         }
     }
 
     fn refused(&mut self, question: Question, refusal: Refusal) {
         if refusal.cause() == Cause::Behind && question.failures > 0 {
-            self.ask_once(Lane::Probe, Call::TIP);
+            self.ask_once(Topic::Probe, Call::TIP);
         }
-        match question.lane {
+        match question.topic {
             // The answer showed a loss of blocks, which withdrew the attempt's orders.
-            Lane::Attempt(serial) | Lane::Reference(serial)
+            Topic::Attempt(serial) | Topic::Reference(serial)
                 if self.work.chain.get(serial).is_none() => {}
-            Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
-            Lane::Probe | Lane::Loss | Lane::Overtaken => {}
-            Lane::Check(height) => match self.check_refused(height, &refusal) {
+            Topic::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
+            Topic::Probe | Topic::Loss | Topic::Overtaken => {}
+            Topic::Check(height) => match self.check_refused(height, &refusal) {
                 Some(call) => self.retry(Question { call, ..question }, &refusal),
                 None => return,
             },
-            Lane::Paths if refusal.cause() == Cause::NotFound => {
+            Topic::Paths if refusal.cause() == Cause::NotFound => {
                 self.work.checks.add(self.core.progress.notes_block);
                 self.retry(question, &refusal);
             }
-            Lane::Ahead(_) => self.stop_reading_ahead(),
-            Lane::Dates => self.dates_refused(question, &refusal),
+            Topic::Ahead(_) => self.stop_reading_ahead(),
+            Topic::Dates => self.dates_refused(question, &refusal),
             _ => self.retry(question, &refusal),
         }
         if refusal.cause() != Cause::PoolFull {
@@ -278,11 +278,11 @@ impl<'a> Step<'a> {
     }
 
     /// A call to be sent in this round.
-    pub fn question(&mut self, lane: Lane, call: Call) -> Question {
+    pub fn question(&mut self, topic: Topic, call: Call) -> Question {
         self.core.next_call += 1;
         Question {
             id: self.core.next_call - 1,
-            lane,
+            topic,
             call,
             min_height: self.core.progress.seen.height,
             failures: 0,
@@ -294,20 +294,20 @@ impl<'a> Step<'a> {
         }
     }
 
-    pub fn ask(&mut self, lane: Lane, call: Call) {
-        let question = self.question(lane, call);
+    pub fn ask(&mut self, topic: Topic, call: Call) {
+        let question = self.question(topic, call);
         self.work.calls.put(question);
     }
 
-    /// Asks unless the lane has a question out.
-    pub fn ask_once(&mut self, lane: Lane, call: Call) {
-        if !self.is_asking(lane) {
-            self.ask(lane, call);
+    /// Asks unless the topic has a question out.
+    pub fn ask_once(&mut self, topic: Topic, call: Call) {
+        if !self.is_asking(topic) {
+            self.ask(topic, call);
         }
     }
 
-    pub fn is_asking(&self, lane: Lane) -> bool {
-        self.work.calls.on(lane).is_some()
+    pub fn is_asking(&self, topic: Topic) -> bool {
+        self.work.calls.on(topic).is_some()
     }
 
     pub fn tell(&mut self, event: Event) {
@@ -339,7 +339,7 @@ impl<'a> Step<'a> {
             || self.work.mailbox.is_reading()
             || !self.work.undated.is_empty()
             || self.work.checks.are_open()
-            || self.is_asking(Lane::Nullifiers);
+            || self.is_asking(Topic::Nullifiers);
         if reading || !self.is_syncing() {
             return;
         }
@@ -348,7 +348,7 @@ impl<'a> Step<'a> {
             .work
             .last_read_of_sync
             .get_or_insert(self.core.next_call);
-        if self.is_asking(Lane::Account) && self.work.account.checked < last_read {
+        if self.is_asking(Topic::Account) && self.work.account.checked < last_read {
             return;
         }
         self.save_progress();
@@ -381,13 +381,13 @@ impl<'a> Step<'a> {
 
     fn drop_needless_calls(&mut self) {
         if self.work.orders.is_empty() || self.core.nonce() >= self.work.chain.raced_nonce {
-            self.work.calls.cancel(Lane::Overtaken);
+            self.work.calls.cancel(Topic::Overtaken);
         }
         if self.work.orders.is_empty() && !self.core.notes.has_due() {
             if !self.work.mailbox.claiming_late {
-                self.work.calls.cancel(Lane::Paths);
+                self.work.calls.cancel(Topic::Paths);
             }
-            self.work.calls.cancel(Lane::Tip);
+            self.work.calls.cancel(Topic::Tip);
         }
     }
 }

@@ -161,7 +161,7 @@ impl Dial {
             link.state.spare_at = link.now + link.backoff(SPARE_PAUSE, SPARE_PAUSE, 1);
             link.state.is_crowded = true;
         } else if matches!(*self, Self::Connecting { since, .. } if link.now - since < HICCUP) {
-            link.common.hush.handle_refused_dial();
+            link.common.backoff.handle_refused_dial();
         }
         let takes_datagrams =
             (link.state.datagram_heard_at).is_some_and(|at| link.now - at < LINGER);

@@ -365,7 +365,7 @@ impl Call {
         let flags = OBEYS_WAIT | (FRUGAL * u16::from(self.is_frugal));
         let class = match Class::of(&self.body) {
             _ if !link.common.patience.hushes => return flags,
-            Class::Payment if link.common.hush.has_waited(link.now) => Class::Background,
+            Class::Payment if link.common.backoff.has_waited(link.now) => Class::Background,
             class => class,
         };
         flags | PATIENT | class.bits()

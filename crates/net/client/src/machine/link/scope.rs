@@ -13,8 +13,8 @@ use super::{
 };
 use crate::machine::{
     CallId, Output, Patience, Socket,
-    budget::{Budget, Extra},
-    hush::Hush,
+    backoff::Backoff,
+    budget::{Extra, RetryBudget},
     io::Place,
     memory::Memory,
 };
@@ -25,8 +25,8 @@ pub(in crate::machine) struct Common {
     pub patience: Patience,
     /// The client has no other address to turn to.
     pub is_alone: bool,
-    pub budget: Budget,
-    pub hush: Hush,
+    pub budget: RetryBudget,
+    pub backoff: Backoff,
     pub rng: StdRng,
     pub outputs: VecDeque<Output>,
     /// Each with its server.
@@ -39,9 +39,9 @@ impl Common {
     pub fn spend(&mut self, extra: Extra, trusts_datagrams: bool) -> bool {
         let hushes = self.patience.hushes && trusts_datagrams;
         let may =
-            (!hushes || self.hush.allows(self.now, extra)) && self.budget.spend(self.now, extra);
+            (!hushes || self.backoff.allows(self.now, extra)) && self.budget.spend(self.now, extra);
         if may && hushes {
-            self.hush.handle_sent(self.now, extra, &mut self.rng);
+            self.backoff.handle_sent(self.now, extra, &mut self.rng);
         }
         may
     }
@@ -139,7 +139,7 @@ impl Scope<'_> {
     pub(super) fn note_answer(&mut self, answer: &Packet) {
         let (now, condition, memory) = (self.now, answer.condition(), &mut *self.memory);
 
-        self.common.hush.end();
+        self.common.backoff.end();
         memory.known.udp_blocked = false;
         (memory.datagram_heard_at, memory.silent_since) = (Some(now), None);
         memory.shared_delay = condition
@@ -159,7 +159,7 @@ impl Scope<'_> {
     /// while it is frozen.
     pub(super) fn hear(&mut self, replies: impl IntoIterator<Item = (u64, ReplyBody)>) {
         self.memory.silent_since = None;
-        self.common.hush.end();
+        self.common.backoff.end();
         self.state.hear(self.now);
         for (id, reply) in replies {
             if !matches!(reply, ReplyBody::Refusal(_)) {

@@ -46,8 +46,9 @@ impl Dispatcher {
     /// It is judged by the whole queue, whatever its ticket says, so no caller gains by coming back early.
     /// A hiccup looks just like the start of a surge, so the pause is only as long as the overload has lasted.
     fn pause_for_payment(&mut self, now: Time, request: &Request) -> Option<Duration> {
-        let may_be_promised =
-            request.moved || request.waited >= NEW_FOR || self.line.keeps_room_for(request.job.key);
+        let may_be_promised = request.moved
+            || request.waited >= NEW_FOR
+            || self.promised.keeps_room_for(request.job.key);
         // Nobody knows when a pool with no prover will be back, or how large.
         if may_be_promised || self.slots() == 0 {
             return None;

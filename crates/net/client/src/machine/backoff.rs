@@ -22,7 +22,7 @@ const LONGEST_DIAL_PAUSE: Duration = STALL.saturating_mul(32);
 const RETURNS_WITHIN: Duration = RETRY_PAUSE.saturating_mul(3);
 
 #[derive(Default, Clone, Copy)]
-pub(super) struct Hush {
+pub(super) struct Backoff {
     /// Since a gateway was last heard.
     packets: Pace,
     dials: Pace,
@@ -39,7 +39,7 @@ struct Pace {
     next_at: Duration,
 }
 
-impl Hush {
+impl Backoff {
     pub fn allows(&self, now: Duration, extra: Extra) -> bool {
         match extra {
             Extra::Hedge | Extra::Resubscribe => true,

@@ -20,14 +20,14 @@ const FULL: usize = 64 << 20;
 /// A page of history that comes from the store also ends after this long, well before its caller gives up.
 const STORE_TIME: Duration = STALL;
 
-pub struct Budget {
+pub struct ReadLimit {
     left: usize,
     is_quick: bool,
     /// Only for a read that may wait for the store.
     ends: Option<Instant>,
 }
 
-impl Budget {
+impl ReadLimit {
     pub fn quick() -> Self {
         Self {
             left: QUICK,

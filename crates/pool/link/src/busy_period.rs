@@ -27,13 +27,13 @@ impl PileUp {
 }
 
 #[derive(Default)]
-pub(crate) struct Strain {
+pub(crate) struct BusyPeriod {
     now: Time,
     outage: PileUp,
     rush: PileUp,
 }
 
-impl Strain {
+impl BusyPeriod {
     /// An overload that lasts is no passing reason, and a slow dispatcher may be its cause.
     pub fn observe(&mut self, now: Time, lacks_provers: bool, all_queues_are_long: bool) {
         self.now = now;

@@ -8,7 +8,7 @@ use tally_protocol::{AccountId, ChainTime, Fee};
 use super::{notes::Entry, work::Step};
 
 #[derive(Clone, Copy)]
-pub(super) struct Budget {
+pub(super) struct CapRoom {
     account: AccountId,
     fee: Option<Fee>,
     /// The cap less the balance so far. `None` with no cap.
@@ -18,7 +18,7 @@ pub(super) struct Budget {
     pub gained: u64,
 }
 
-impl Budget {
+impl CapRoom {
     pub fn has_cap(&self) -> bool {
         self.room.is_some()
     }
@@ -70,12 +70,12 @@ impl Step<'_> {
     }
 
     /// For a transaction on `state`, by the rulebook that the wallet has.
-    pub fn budget(&self, state: AccountState) -> Budget {
+    pub fn budget(&self, state: AccountState) -> CapRoom {
         let (progress, account) = (&self.core.progress, self.core.keys.account());
         let now_ms = ChainTime::from(progress.seen_clock_ms).measured_ms();
         let allowance = progress.allowance(self.headers.keyring(), account, now_ms);
         let cap = allowance.as_ref().and_then(|it| it.tier.balance_cap);
-        Budget {
+        CapRoom {
             account,
             fee: allowance.and_then(|it| it.fee),
             room: cap.map(|it| i128::from(it) - i128::from(state.balance)),

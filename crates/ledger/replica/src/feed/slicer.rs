@@ -48,7 +48,7 @@ pub enum Input {
 }
 
 /// The way to the thread.
-pub struct Cutter {
+pub struct Slicer {
     inbox: blocking::Sender<Input>,
     streams_opened: AtomicU64,
 }
@@ -59,7 +59,7 @@ pub struct Outlet {
     room: Arc<Semaphore>,
 }
 
-impl Cutter {
+impl Slicer {
     pub fn new() -> (Self, blocking::Receiver<Input>) {
         let ((inbox, inputs), streams_opened) = (blocking::channel(), AtomicU64::default());
         (

@@ -1,35 +1,35 @@
-//! The line: the queued jobs whose phones may leave, in the order in which they are due.
+//! The promised queue: the queued jobs whose phones may leave, in the order in which they are due.
 //!
-//! A job joins only if three quarters of the pool could still start every job of the line before it
-//! is due, and the line takes every turn from the moment that this would no longer be true. Until
+//! A job joins only if three quarters of the pool could still start every job of the queue before it
+//! is due, and the queue takes every turn from the moment that this would no longer be true. Until
 //! then its jobs wait in the fair queue like any other. So no later job can break a promise, and a
 //! smaller pool keeps them all while it has three fifths of the slots. See `journal/the-line.md`.
 //!
-//! A fault can leave one dispatcher with fewer than that, or with another's jobs. Its line is then
-//! [short](needs::SHORT): it goes by deadline, no line takes a new job, and the others take over its
+//! A fault can leave one dispatcher with fewer than that, or with another's jobs. Its queue is then
+//! [short](needs::SHORT): it goes by deadline, no queue takes a new job, and the others take over its
 //! first jobs. See `journal/lines-share-the-pool.md`.
 
 use std::time::Duration;
 
 use foldhash::HashMap;
-use tally_pool_link::needs::{self, LineNeed, Needs};
+use tally_pool_link::needs::{self, Needs, PromisedNeed};
 use tally_pool_link::{TAKEN_ALONG, longest_promise};
 use tally_timing::HICCUP;
 
 use super::schedule::{Counts, Schedule};
 use super::{Class, Dispatcher, JobKey, TICK, Time};
 
-/// The part of the pool's proofs that the line counts on.
+/// The part of the pool's proofs that the queue counts on.
 const SHARE: f64 = 0.75;
 /// A gateway judges a quote by its own clock, after the job and the quote have crossed a link.
 const SLACK: Duration = HICCUP.saturating_mul(3);
 /// Jobs with one deadline reach a dispatcher with slightly different ones. This is paid out of [`SLACK`].
 const SAME_TIME: Duration = HICCUP;
 
-/// What the line owes a job.
+/// What the queue owes a job.
 #[derive(Clone, Copy)]
 pub(super) struct Due {
-    /// It starts by then, while the line is not short.
+    /// It starts by then, while the queue is not short.
     pub start: Time,
     /// Its own, or that of a job which is built on it.
     pub deadline: Time,
@@ -50,7 +50,7 @@ impl Due {
 }
 
 #[derive(Default)]
-pub(super) struct Line {
+pub(super) struct PromisedQueue {
     by_start: Schedule,
     by_deadline: Schedule,
     /// The jobs that left with their gateway's link. Its journal or its standby may bring them back.
@@ -64,7 +64,7 @@ pub(super) struct Line {
     to_hand_over: f64,
 }
 
-impl Line {
+impl PromisedQueue {
     pub fn insert(&mut self, due: Due, arrival: u64, key: JobKey) {
         self.by_start.insert(due.start, arrival, key);
         self.by_deadline.insert(due.deadline, arrival, key);
@@ -109,34 +109,38 @@ impl Line {
 }
 
 impl Dispatcher {
-    /// The line's first job, if the line needs this turn.
-    pub(super) fn next_in_line(&self, now: Time) -> Option<JobKey> {
-        let (line, rate) = (&self.line, self.capacity() * SHARE);
-        if line.is_short() {
-            return line.by_deadline.first();
+    /// The queue's first job, if the queue needs this turn.
+    pub(super) fn next_promised(&self, now: Time) -> Option<JobKey> {
+        let (queue, rate) = (&self.promised, self.capacity() * SHARE);
+        if queue.is_short() {
+            return queue.by_deadline.first();
         }
-        let first = line.by_start.first()?;
-        (!line.by_start.counts.has_room(now, rate, Time::ZERO, 0)).then_some(first)
+        let first = queue.by_start.first()?;
+        (!queue.by_start.counts.has_room(now, rate, Time::ZERO, 0)).then_some(first)
     }
 
-    /// Measures the line's need, and hands its first jobs back if others can better afford them.
-    pub(super) fn share_the_line(&mut self, now: Time) {
+    /// Measures the queue's need, and hands its first jobs back if others can better afford them.
+    pub(super) fn share_promised_jobs(&mut self, now: Time) {
         let last_start = self.proof_time + self.config.commit_margin;
-        let rate = self.line.by_deadline.counts.least_rate(now + last_start);
+        let rate = self
+            .promised
+            .by_deadline
+            .counts
+            .least_rate(now + last_start);
         let need = rate / self.capacity() * f64::from(needs::ALL_SLOTS);
-        self.line.need = (need as u32).min(needs::GREATEST);
-        let mut lines = self.other_lines(now);
-        self.line.another_is_short = lines.iter().any(|it| it.need > needs::SHORT);
-        lines.push(LineNeed {
+        self.promised.need = (need as u32).min(needs::GREATEST);
+        let mut queues = self.other_needs(now);
+        self.promised.another_is_short = queues.iter().any(|it| it.need > needs::SHORT);
+        queues.push(PromisedNeed {
             dispatcher: self.index,
             slots: self.slots(),
-            need: self.line.need,
+            need: self.promised.need,
         });
-        let slots = Needs::of(lines.into_iter()).slots_for(self.index);
-        let count = self.line.to_hand_over + slots * TICK.div_duration_f64(self.proof_time);
-        self.line.to_hand_over = count.fract();
+        let slots = Needs::of(queues.into_iter()).slots_for(self.index);
+        let count = self.promised.to_hand_over + slots * TICK.div_duration_f64(self.proof_time);
+        self.promised.to_hand_over = count.fract();
         for _ in 0..count as usize {
-            let Some(key) = self.line.by_deadline.first() else {
+            let Some(key) = self.promised.by_deadline.first() else {
                 break;
             };
             self.give_back(now, key);
@@ -144,7 +148,7 @@ impl Dispatcher {
     }
 
     /// A checked job joins with the few ancestors that are not due as soon, or not at all.
-    pub(super) fn try_to_join_line(&mut self, now: Time, key: JobKey) {
+    pub(super) fn try_to_promise(&mut self, now: Time, key: JobKey) {
         let entry = &self.jobs[&key];
         let mut due = entry.due.unwrap_or(Due::of(now, entry.deadline));
         let start_of = |key: JobKey| self.jobs[&key].due.map(|it| it.start);
@@ -157,12 +161,12 @@ impl Dispatcher {
         let is_later = |key: &JobKey| start_of(*key).is_none_or(|it| it > due.start);
         let ancestors = self.shares.below(entry.applicant).take_while(is_later);
         let ancestors = Vec::from_iter(ancestors.take(TAKEN_ALONG + 1));
-        let (line, rate) = (&self.line, self.capacity() * SHARE);
+        let (queue, rate) = (&self.promised, self.capacity() * SHARE);
         let fits = || {
-            !(line.is_short() || line.another_is_short)
+            !(queue.is_short() || queue.another_is_short)
                 && (self.fair_wait(now, key)).is_some_and(|wait| now + wait <= due.start)
                 && ancestors.len() <= TAKEN_ALONG
-                && (line.booked).has_room(now, rate, due.start, ancestors.len() + 1)
+                && (queue.booked).has_room(now, rate, due.start, ancestors.len() + 1)
         };
         if entry.due.is_some() || fits() {
             for ancestor in ancestors {
@@ -173,7 +177,7 @@ impl Dispatcher {
         }
     }
 
-    /// The line is no way around the fair queue, so it takes only a job whose turn there should come in time.
+    /// The queue is no way around the fair queue, so it takes only a job whose turn there should come in time.
     fn fair_wait(&self, now: Time, key: JobKey) -> Option<Duration> {
         let (class, rank) = self.jobs[&key].queued_as()?;
         let rate = match class {
@@ -193,7 +197,7 @@ impl Dispatcher {
         self.handle_promise_by(now, key, Time::MAX);
     }
 
-    /// Its gateway or another line may know an earlier `deadline` for it than its own.
+    /// Its gateway or another queue may know an earlier `deadline` for it than its own.
     pub(super) fn handle_promise_by(&mut self, now: Time, key: JobKey, deadline: Time) {
         let is_news = |due: Option<Due>| due.is_none_or(|it| deadline < it.deadline);
         if let Some(entry) = self.jobs.get(&key).filter(|it| is_news(it.due)) {
@@ -207,8 +211,8 @@ impl Dispatcher {
         let due = entry.due.map_or(due, |it| it.min(due));
         let before = entry.due.replace(due);
         if entry.queued_as().is_some() {
-            before.inspect(|it| self.line.remove(*it, entry.arrival));
-            self.line.insert(due, entry.arrival, key);
+            before.inspect(|it| self.promised.remove(*it, entry.arrival));
+            self.promised.insert(due, entry.arrival, key);
         }
     }
 }

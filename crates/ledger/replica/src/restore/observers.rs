@@ -7,7 +7,7 @@ use tally_api::pb::{
     Comparison, Testimony,
     witness_server::{Witness, WitnessServer},
 };
-use tally_node::{Role, witness::genuine};
+use tally_node::{Role, observer::genuine};
 use tally_protocol::{Change, Drafted, Register, SignedAmendment, decode, encode};
 use tally_register::{Remembered, notary::unenforced};
 use tally_timing::{READING_LIFE, RESTART};
@@ -16,28 +16,28 @@ use tonic::{Request, Response, Status};
 
 use super::Restore;
 
-pub const WITNESSES: &[Role] = &[Role::Gateway, Role::Dispatcher];
+pub const OBSERVERS: &[Role] = &[Role::Gateway, Role::Dispatcher];
 
-/// The witnesses show the others again.
+/// The observers show the others again.
 const MOST_DISOWNED: usize = 16;
 
 pub struct Service(Arc<Restore>);
 
 impl Restore {
-    pub fn witness_service(self: &Arc<Self>) -> WitnessServer<Service> {
+    pub fn observer_service(self: &Arc<Self>) -> WitnessServer<Service> {
         WitnessServer::new(Service(self.clone())).max_decoding_message_size(usize::MAX)
     }
 
-    /// What witnesses have shown since the start, and the ledger lacks.
-    pub fn witnessed(&self) -> Vec<SignedAmendment> {
-        let mut witnessed = self.witnessed.lock();
-        if let Some(tip) = self.tip().filter(|_| !witnessed.is_empty()) {
-            *witnessed = Remembered::lacking(tip.view.register(), &witnessed);
+    /// What observers have shown since the start, and the ledger lacks.
+    pub fn observed(&self) -> Vec<SignedAmendment> {
+        let mut observed = self.observed.lock();
+        if let Some(tip) = self.tip().filter(|_| !observed.is_empty()) {
+            *observed = Remembered::lacking(tip.view.register(), &observed);
         }
-        witnessed.clone()
+        observed.clone()
     }
 
-    /// A lost freeze that only a witness has shown, whose officer has been revoked, and that no
+    /// A lost freeze that only an observer has shown, whose officer has been revoked, and that no
     /// later order has settled.
     pub fn disowned(&self, register: &Register) -> Option<Change> {
         let mut disowned = self.disowned.lock();
@@ -55,7 +55,7 @@ impl Restore {
             let mut kept = if is_revoked {
                 &self.disowned
             } else {
-                &self.witnessed
+                &self.observed
             }
             .lock();
             // Only an order of an earlier chain is sure to be overruled by the operator's answer.
@@ -100,7 +100,7 @@ impl Witness for Service {
         let news = (first.history().iter())
             .filter(|it| !wanted.remove(&it.drafted) && is_worth_keeping(it));
         let news = Vec::from_iter(news.map(|it| encode(it).into()));
-        (restore.witnessed().iter()).for_each(|it| _ = wanted.remove(&it.drafted));
+        (restore.observed().iter()).for_each(|it| _ = wanted.remove(&it.drafted));
         // What has just been shown, and is still wanted, was refused.
         if news.is_empty() && (wanted.is_empty() || !shown.is_empty()) {
             match restore.driver.get().map(|it| it.tip.subscribe()) {

@@ -1,7 +1,7 @@
-//! A gateway's or dispatcher's copy of the register's revocations and controls, by which it is a witness of orders.
+//! A gateway's or dispatcher's copy of the register's revocations and controls, by which it is an observer of orders.
 //!
 //! A freeze or a revocation is taken even while the notary is down, so a loss of blocks could take its
-//! only record. A witness compares its copy with every replica's register, and each gives the other
+//! only record. An observer compares its copy with every replica's register, and each gives the other
 //! what it lacks.
 
 use std::{collections::BTreeSet, fs, iter};
@@ -40,7 +40,7 @@ fn is_genuine(genesis: &Genesis, amendment: &SignedAmendment) -> bool {
 }
 
 /// The task never ends. Nothing waits for it, and a file that is damaged or cannot be written only
-/// witnesses less.
+/// shows less.
 pub fn task(folder: &NodeFolder) -> Result<impl Future<Output = ()> + use<>> {
     let link = |(index, at): (u32, String)| folder.tls.quiet_endpoint(Peer::replica(index), &at);
     let links = (0..).zip(folder.replica_places()).map(link);

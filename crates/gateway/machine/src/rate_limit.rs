@@ -7,18 +7,18 @@ use foldhash::HashMap;
 use crate::{Client, limits::BUDGET_BURST};
 
 /// A cost is the time that a client takes to earn it back. Only debtors take memory.
-pub(crate) struct Budget {
+pub(crate) struct RateLimit {
     burst: Duration,
     paid_off: HashMap<Client, Instant>,
 }
 
-impl Default for Budget {
+impl Default for RateLimit {
     fn default() -> Self {
         Self::new(BUDGET_BURST)
     }
 }
 
-impl Budget {
+impl RateLimit {
     /// A client may be `burst` in debt.
     pub fn new(burst: Duration) -> Self {
         let paid_off = HashMap::default();
