@@ -652,6 +652,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - shop-11: [`receipt` printed a lost payment's receipt](shop-11-receipt-of-a-lost-payment.md)
 - sorrel-1: [A payment was refused as `declined` though its signer was never asked](sorrel-1-earlier-decline-refuses-a-later-payment.md)
 - sorrel-2: [Accepted payments expire if most replicas restart with wrong dates](sorrel-2-wrong-dates-after-a-restart-end-accepted-payments.md)
+- stale-1: [A caller that only asked was told that its reference was stale](stale-1-caller-that-only-asks-hears-anothers-refusal.md)
 - stamp-1: [A lost thaw outranked a freeze that was ordered before the first new block](stamp-1-lost-thaw-outranks-a-freeze-that-is-ordered-before-the-first-new-block.md)
 - starved-1: [On a busy machine, a gateway did not serve for 6.9 s](starved-1-gateway-did-not-serve-for-7-s.md)
 - steward-1: [A prover whose new key is revoked keeps taking jobs](steward-1-revoked-prover-keeps-taking-jobs.md)

@@ -134,6 +134,7 @@ class Answers:
             reached = each.call.submit.min_height
             if signed := each.reply.refusal.tip:
                 reached = committed_header(self.genesis, signed).height
+            require(len(each.call.submit.reference) == REFERENCE.size, "it is no reference")
             height, block = REFERENCE.unpack(each.call.submit.reference)
             known = self.chain.hashes[height : height + 1] == [block]
             require(not known or reached >= height + MAX_LIFETIME, f"{height} at {reached}")

@@ -146,7 +146,7 @@ def a_submission_is_called_accepted(run: Run) -> None:
 @flagged_as(Check.REFUSAL_FORM)
 def a_gateway_never_sends_a_header_to_prove_against(run: Run) -> None:
     for each in map(Decoded.of, run.record.exchanges):
-        if each.reply.refusal.cause == api.Refusal.STALE_REFERENCE:
+        if each.asked == "submit" and each.reply.refusal.cause == api.Refusal.STALE_REFERENCE:
             reference = int.from_bytes(each.call.submit.reference[:8], "little")
             each.call.submit.min_height = reference + MAX_LIFETIME
             each.reply.refusal.ClearField("tip")

@@ -10,7 +10,7 @@ use tally_protocol::ChainTime;
 
 use super::{
     Ending, JobId, Jobs, Unverified,
-    job::{Job, Order, SealedWitness, Source, Stage, Waiter},
+    job::{Job, Order, SealedWitness, Sent, Source, Stage, Waiter},
     look_up, no_pool, refuse,
     rivals::guess_if_asked_for,
 };
@@ -68,19 +68,19 @@ impl<C: Caller> Jobs<C> {
         let mut job = Job::new(intent, source, client, [now, now + patience], came_at);
         let waiter = Waiter {
             asker,
-            is_sender: true,
+            sent: Sent::TheSource,
             until: job.witness().map(|_| now + ACCEPT_AFTER),
             own_proof: job.witness().and_then(SealedWitness::own_proof),
             is_owed: false,
         };
         let slot = job.slot();
 
-        let copy = self.table.at(&slot).find(|(_, held)| held.covers(&job));
-        if let Some((id, _)) = copy {
+        let copy = (self.table.at(&slot)).find_map(|(id, held)| Some((id, held.covers(&job)?)));
+        if let Some((id, sent)) = copy {
             let held = &mut self.table[id];
             held.patience_ends = held.patience_ends.max(job.patience_ends);
             self.marked.push_back(id);
-            self.join(out, id, waiter);
+            self.join(out, id, Waiter { sent, ..waiter });
             self.advance(chain, out);
             return self.accept(chain, out, id);
         }
@@ -171,7 +171,7 @@ impl<C: Caller> Jobs<C> {
         let is_owed = self.table[id].owes_accepted;
         let waiter = Waiter {
             asker,
-            is_sender: false,
+            sent: Sent::Nothing,
             until: Some(out.now + wait),
             own_proof: None,
             is_owed,
@@ -207,7 +207,7 @@ impl<C: Caller> Jobs<C> {
                 .count()
         };
         let places = waiters.iter().enumerate();
-        let (last, _) = (places.max_by_key(|(_, it)| (!it.is_sender, calls_of(it.asker.client))))
+        let (last, _) = (places.max_by_key(|(_, it)| (!it.is_sender(), calls_of(it.asker.client))))
             .expect("there are many");
         let Asker { caller, client, .. } = waiters.remove(last).asker;
         let why = "too many callers wait for this transaction";

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tally_api::Refusal;
 use tally_pool_link::Maker;
 use tally_proof::Proved;
 use tally_protocol::{Reference, Reservation};
@@ -208,16 +209,32 @@ pub(crate) enum Allowance {
     Submits,
 }
 
+/// What a caller has sent besides the intent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sent {
+    /// It only asks for the outcome.
+    Nothing,
+    /// The job's had been checked already, and stands in for it.
+    AnotherWitness,
+    /// The job's own witness or proof.
+    TheSource,
+}
+
 pub(crate) struct Waiter<C> {
     pub asker: Asker<C>,
-    /// It sent the job, rather than asked for its outcome.
-    pub is_sender: bool,
+    pub sent: Sent,
     /// From then on it is answered with "accepted".
     pub until: Option<Instant>,
     /// How long it would take to prove the job itself, if it can.
     pub own_proof: Option<Duration>,
     /// It came while the job [owes "accepted"](Job::owes_accepted), and hears that as soon as it holds.
     pub is_owed: bool,
+}
+
+impl<C> Waiter<C> {
+    pub fn is_sender(&self) -> bool {
+        self.sent != Sent::Nothing
+    }
 }
 
 pub(crate) struct Job<C> {
@@ -508,24 +525,31 @@ impl<C> Job<C> {
     }
 
     pub fn has_sender(&self) -> bool {
-        self.waiters.iter().any(|waiter| waiter.is_sender)
+        self.waiters.iter().any(|waiter| waiter.is_sender())
     }
 
-    /// Whether `new` asks for nothing more than this job does. Until the kernel has accepted a
-    /// witness, only the same bytes do, so a stranger's witness never stands in for the owner's.
-    pub fn covers(&self, new: &Self) -> bool {
-        self.intent.id() == new.intent.id()
-            && match (&self.source, &new.source) {
-                (Source::SealedWitness(ours), Source::SealedWitness(theirs)) => {
-                    self.is_owners
-                        || (ours.sealed == theirs.sealed
-                            && ours.anchor_height == theirs.anchor_height)
+    /// What the sender of `new` is to this job, if that asks for nothing more. Until the kernel has accepted
+    /// a witness, only the same bytes do, so a stranger's witness never stands in for the owner's.
+    pub fn covers(&self, new: &Self) -> Option<Sent> {
+        match (&self.source, &new.source) {
+            _ if self.intent.id() != new.intent.id() => None,
+            (Source::SealedWitness(ours), Source::SealedWitness(theirs)) => {
+                match (&ours.sealed, ours.anchor_height) == (&theirs.sealed, theirs.anchor_height) {
+                    true => Some(Sent::TheSource),
+                    false => self.is_owners.then_some(Sent::AnotherWitness),
                 }
-                (Source::Proof(at, ours), Source::Proof(their_at, theirs)) => {
-                    (at, ours) == (their_at, theirs)
-                }
-                _ => false,
             }
+            (Source::Proof(at, ours), Source::Proof(their_at, theirs)) => {
+                ((at, ours) == (their_at, theirs)).then_some(Sent::TheSource)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether this job's refusal is true of a call that `sent` this. A lasting one judges the witness or the
+    /// proof. One that passes is about the intent, once that is known to be no stranger's copy.
+    pub fn shares_refusal(&self, sent: Sent, refusal: &Refusal) -> bool {
+        sent == Sent::TheSource || (self.is_owners && refusal.cause().is_temporary())
     }
 }
 

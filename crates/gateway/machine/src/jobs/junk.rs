@@ -108,7 +108,7 @@ impl<C: Caller> Jobs<C> {
                 continue;
             }
             // Whoever else has sent the same job answers for it from now on.
-            let senders = job.waiters.iter().filter(|it| it.is_sender);
+            let senders = job.waiters.iter().filter(|it| it.is_sender());
             match senders.map(|it| it.asker.client).find(|it| !offends(*it)) {
                 Some(other) => self.table.pass_to(id, other),
                 None => {

@@ -422,7 +422,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     pub(super) fn take_up(&mut self, out: &mut Outbox<C>, job: Job<C>) {
-        let is_known = |it: &Job<C>| it.is_owners && it.covers(&job);
+        let is_known = |it: &Job<C>| it.is_owners && it.covers(&job).is_some();
         if !self.table.at(&job.slot()).any(|it| is_known(it.1)) {
             self.totals.taken += 1;
             self.totals.taken_up += 1;

@@ -294,7 +294,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn give_up(&mut self, chain: &ChainView, out: &mut Outbox<C>, id: JobId, ending: Ending) {
-        let Some(job) = self.remove(out, id) else {
+        let Some(mut job) = self.remove(out, id) else {
             return;
         };
         self.marked.extend(self.table.rivals(&job.slot()));
@@ -305,16 +305,16 @@ impl<C: Caller> Jobs<C> {
             let proved = job.proof().map_or(out.now, |proof| proof.came);
             self.margin.came_too_late(out.now, proved);
         }
-        for waiter in job.waiters {
+        for waiter in std::mem::take(&mut job.waiters) {
             // One who only asked may have been given a stranger's copy to wait on.
-            if !waiter.is_sender
+            if !waiter.is_sender()
                 && let Some(copy) = self.holding(&job.intent)
             {
                 self.join(out, copy, waiter);
                 continue;
             }
             match &ending {
-                Ending::Refuse(refusal) if waiter.is_sender || job.is_owners => {
+                Ending::Refuse(refusal) if job.shares_refusal(waiter.sent, refusal) => {
                     refuse(chain, out, waiter.asker, refusal.clone())
                 }
                 _ => look_up(chain, out, waiter.asker, &job.intent),

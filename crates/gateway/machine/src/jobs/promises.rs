@@ -74,7 +74,7 @@ impl<C: Caller> Jobs<C> {
         // A sender that hears nothing tries a second gateway by itself.
         let may_be_cut_off = self.blocks == Blocks::MaybeCutOff;
         let has_waited = |it: &Waiter<C>| it.until.is_some_and(|at| at <= now + TICK);
-        let is_due = |it: &Waiter<C>| match it.is_sender {
+        let is_due = |it: &Waiter<C>| match it.is_sender() {
             true => !may_be_cut_off && (has_waited(it) || (is_far_back && it.until.is_some())),
             false => has_waited(it) || it.is_owed,
         };
@@ -129,13 +129,13 @@ impl<C: Caller> Jobs<C> {
             let stays = must_stay || proves_sooner || (answers_meanwhile && has_waited(&waiter));
             if !is_due(&waiter) {
                 job.waiters.push(waiter);
-            } else if waiter.is_sender && is_open && stays {
+            } else if waiter.is_sender() && is_open && stays {
                 job.owes_accepted = is_sure && !proves_sooner;
                 refuse(chain, out, waiter.asker, still_queued(wait));
             } else if is_accepted {
                 job.owes_accepted = false;
                 tell_accepted(chain, out, job, waiter.asker);
-            } else if !waiter.is_sender && has_waited(&waiter) {
+            } else if !waiter.is_sender() && has_waited(&waiter) {
                 look_up(chain, out, waiter.asker, &job.intent);
             } else {
                 job.waiters.push(waiter);
@@ -208,7 +208,7 @@ impl<C: Caller> Jobs<C> {
                 anchor_height: witness.anchor_height,
             };
             self.orders.reserve(reserve, stored);
-            let waits = job.waiters.iter().filter(|it| it.is_sender);
+            let waits = job.waiters.iter().filter(|it| it.is_sender());
             let ends = waits
                 .filter_map(|it| it.until)
                 .filter(|at| *at > now + TICK);

@@ -111,7 +111,7 @@ impl<C: Caller> Jobs<C> {
         let job = &mut self.table[id];
         // A sender that hears nothing tries a second gateway by itself. The others are told to, once.
         if self.blocks == Blocks::MaybeCutOff && !job.was_doubted {
-            for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender) {
+            for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender()) {
                 let why = "this gateway reaches no majority of the replicas";
                 out.refuse_now(waiter.asker.caller, Refusal::new(Cause::Unavailable, why));
                 job.was_doubted = true;

@@ -4,17 +4,36 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use tally_api::Answer;
+use tally_api::{Answer, Cause};
 use tally_gateway_machine::Client;
 use tally_protocol::{Intent, Outcome};
 
 use crate::world::{GOOD_WITNESS, Phone, World};
 
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Sent {
+    GoodWitness,
+    Junk,
+    Proof,
+    Nothing,
+}
+
+/// Whether the answer can be true of such a call, whoever else has sent what.
+fn may_hear(sent: Sent, phone: &Phone) -> bool {
+    match phone.reply().map_err(|it| (it.cause(), it.is_queued)) {
+        Ok(_) => !(sent == Sent::Proof && phone.is_accepted()),
+        Err((Cause::BadWitness, _)) => sent == Sent::Junk,
+        Err((Cause::StaleReference, _)) => sent == Sent::Proof,
+        Err((_, true)) => matches!(sent, Sent::GoodWitness | Sent::Junk),
+        Err((cause, false)) => cause.is_temporary(),
+    }
+}
+
 /// Returns a trace of every answer.
 fn run(seed: u64) -> Vec<String> {
     let (mut rng, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
     let mut intents: Vec<Intent> = (0..8).map(|account| world.first(account)).collect();
-    let mut calls: Vec<(Intent, Phone)> = Vec::new();
+    let mut calls: Vec<(Intent, Sent, Phone)> = Vec::new();
     for step in 0..600 {
         let recent = intents.len().saturating_sub(24);
         let intent = intents[rng.random_range(recent..intents.len())].clone();
@@ -24,13 +43,25 @@ fn run(seed: u64) -> Vec<String> {
             0..20 => intents.push(world.child(&intent)),
             20..24 => intents.push(world.rival(&intent, step)),
             24..30 => intents.push(world.first(100 + step)),
-            30..55 => calls.push((
+            30..55 => {
+                let phone = world.prove_with(&intent, GOOD_WITNESS, step % 3 * 900);
+                calls.push((intent, Sent::GoodWitness, phone));
+            }
+            55..67 => {
+                calls.push((intent.clone(), Sent::Proof, world.submit(&intent)));
+                let onlooker = world.await_outcome(&intent, 60_000);
+                calls.push((intent, Sent::Nothing, onlooker));
+            }
+            67..71 => calls.push((
                 intent.clone(),
-                world.prove_with(&intent, GOOD_WITNESS, step % 3 * 900),
+                Sent::Junk,
+                world.prove_with(&intent, b"junk", 0),
             )),
-            55..67 => calls.push((intent.clone(), world.submit(&intent))),
-            67..71 => calls.push((intent.clone(), world.prove_with(&intent, b"junk", 0))),
-            71..78 => calls.push((intent.clone(), world.await_outcome(&intent, 60_000))),
+            71..78 => calls.push((
+                intent.clone(),
+                Sent::Nothing,
+                world.await_outcome(&intent, 60_000),
+            )),
             78..81 => world.commit_elsewhere(&intent),
             81..83 => world.change_leader(replica),
             83..87 => world.replicas[replica].is_cut = rng.random_bool(0.3),
@@ -65,7 +96,12 @@ fn run(seed: u64) -> Vec<String> {
         (0, 0, 0, None),
         "seed {seed}"
     );
-    for (intent, phone) in &calls {
+    for (intent, sent, phone) in &calls {
+        assert!(
+            may_hear(*sent, phone),
+            "seed {seed}: {sent:?} heard {:?}",
+            phone.reply()
+        );
         match phone.reply().map(|response| response.answer) {
             Ok(Answer::Outcome(Outcome::Committed(_))) => {
                 assert_eq!(
@@ -85,7 +121,7 @@ fn run(seed: u64) -> Vec<String> {
     world.receipt(&phone, &intent);
     calls
         .iter()
-        .map(|(_, phone)| format!("{:?}", phone.reply()))
+        .map(|(.., phone)| format!("{:?}", phone.reply()))
         .collect()
 }
 
@@ -98,6 +134,7 @@ fn every_call_is_answered_rightly_and_nothing_is_left_behind() {
         "Pending",
         "Accepted",
         "BadWitness",
+        "StaleReference",
         "Unavailable",
     ] {
         assert!(

@@ -203,6 +203,33 @@ fn a_live_intent_gets_a_new_transaction_when_its_reference_expires() {
 }
 
 #[test]
+fn only_the_sender_of_a_proof_hears_that_its_reference_has_expired() {
+    let mut world = World::new();
+    world.credit_per_block = 0;
+    world.change_leader(1);
+    let intent = world.first(1);
+    let (sender, onlooker) = (world.submit(&intent), world.await_outcome(&intent, 60_000));
+    world.run(9000);
+    assert_eq!(sender.cause(), Cause::StaleReference);
+    assert!(onlooker.is_pending());
+}
+
+#[test]
+fn only_the_sender_of_a_witness_hears_that_it_is_bad_though_it_was_once_found_good() {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_millis(700);
+    let claim = world.claiming(&world.first(1), 1);
+    world.prove(&claim);
+    world.run(100);
+    let [same, other] = [GOOD_WITNESS, b"sealed again"].map(|it| world.prove_with(&claim, it, 0));
+    let onlooker = world.await_outcome(&claim, 60_000);
+    world.refuse_every_witness();
+    world.run(100);
+    assert_eq!(same.cause(), Cause::BadWitness);
+    assert!(other.is_pending() && onlooker.is_pending());
+}
+
+#[test]
 fn a_proof_against_an_old_or_foreign_block_is_refused_before_it_is_verified() {
     let mut world = World::new();
     world.run(8000);

@@ -123,6 +123,13 @@ impl World {
         }
     }
 
+    /// As after a change of the rules.
+    pub fn refuse_every_witness(&mut self) {
+        for job in Vec::from_iter(self.pool.jobs.keys().copied()) {
+            self.refuse(job, Cause::BadWitness);
+        }
+    }
+
     fn check(&mut self, job: JobId) {
         if let Some(paused) = &mut self.pool.paused_checks {
             return paused.push(job);
