@@ -6,7 +6,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
-use tally_sim::{Report, Scene, table_of_scenes};
+use tally_sim::{Limp, Report, Scene, table_of_scenes};
 
 #[derive(Parser)]
 struct Args {
@@ -37,6 +37,13 @@ enum Name {
     Rush,
     /// The mirrors of 54 gateways pause for 3 s.
     Flight,
+    /// 100,000 taps a second and their claims, while the ledger has these troubles in turn.
+    Country {
+        limps: Vec<Limp>,
+        /// Offer this multiple of those taps.
+        #[arg(long, default_value_t = 1.0)]
+        peak: f64,
+    },
     /// Measures each stage's limit, overloads it in every way, and prints a line for each.
     Table {
         /// Only the scenes whose names have all of these words. A comma parts alternatives, as in
@@ -130,6 +137,10 @@ fn main() -> Result<()> {
         Name::Table { words } => return args.play_table(words),
         Name::Rush => Scene::rush(),
         Name::Flight => Scene::flight(),
+        Name::Country { limps, peak } => Scene {
+            peak: *peak,
+            ..Scene::country(limps.clone().leak())
+        },
     };
     (scene.seed, scene.scale) = (args.seed, args.scale.unwrap_or(scene.scale));
     scene.limit = args.limit.unwrap_or(scene.limit);

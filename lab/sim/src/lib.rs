@@ -37,7 +37,7 @@ mod world;
 pub use accepted::leave_at_accepted;
 pub use backlog::backlog_in_trouble;
 pub use business::{business_among_forgers, business_in_a_storm, business_through_an_upgrade};
-pub use crowd::{Fleet, Mix, Narrow, Report, Scene, Trouble, table_of_scenes};
+pub use crowd::{Fleet, Limp, Mix, Narrow, Report, Scene, Trouble, table_of_scenes};
 pub use network::Capacity;
 pub use overload::{Goodput, overload};
 pub use regions::{RegionWaits, lose_a_region};

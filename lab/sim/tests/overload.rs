@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tally_sim::{Narrow, Scene};
+use tally_sim::{Limp, Narrow, Scene};
 
 fn play(scene: &Scene) {
     let report = scene.play().unwrap_or_else(|error| panic!("{error:#}"));
@@ -46,4 +46,12 @@ fn payments_go_on_when_the_mirrors_of_54_gateways_pause() {
 #[test]
 fn narrow_links_of_replicas_carry_54_gateways_while_the_mirrors_run() {
     play(&Scene::flight().control(1.0));
+}
+
+/// The known issue country-1.
+#[test]
+#[should_panic(expected = "overload: ")]
+fn a_spike_that_fits_loses_no_payment_to_a_ledger_that_limps() {
+    use Limp::*;
+    play(&Scene::country(&[Lags, HandsOver, Slows, Stalls]));
 }

@@ -20,7 +20,8 @@ use tally_wallet_machine::{Action, Event, Payment, Proving, Wallet};
 
 pub use self::report::Report;
 use self::report::{Sample, Tap};
-pub use self::scenes::{Fleet, Mix, Narrow, Scene, Trouble};
+use self::scenes::LIMP_PERIOD;
+pub use self::scenes::{Fleet, Limp, Mix, Narrow, Scene, Trouble};
 pub use self::table::table_of_scenes;
 use crate::network::{Capacity, Network, Node};
 use crate::setting::{Setting, Time, millis};
@@ -66,7 +67,7 @@ impl Scene {
 
     fn build(&self, crowd: usize) -> Result<World> {
         let (mut net, fleet) = (Network::new(self.seed, false), &self.fleet);
-        net.scale = self.scale;
+        (net.scale, net.has_regions) = (self.scale, fleet.zones > 1);
         (fleet.machines()).for_each(|(node, _)| net.set_capacity(node, Capacity::SERVER));
         let slots = fleet.proofs_a_second * PROOF.as_secs_f64() / self.scale as f64;
         let setting = Setting {
@@ -175,6 +176,7 @@ impl World {
         for second in 0..=(scene.lasts.iter().sum::<Duration>() + TAIL).as_secs() {
             self.run_until(FIRST_TAP + Duration::from_secs(second))?;
             samples.push(self.sample());
+            self.limp_in_turn(scene, Duration::from_secs(second));
             if second == scene.lasts[0].as_secs() {
                 self.begin_trouble(scene.trouble, scene.lasts[1]);
             } else if second == (scene.lasts[0] + scene.lasts[1]).as_secs() {
@@ -198,7 +200,7 @@ impl World {
     fn begin_trouble(&mut self, trouble: Trouble, lasts: Duration) {
         let crowd = self.crowd.as_mut().expect("it plays");
         match trouble {
-            Trouble::None => {}
+            Trouble::None | Trouble::Ledger(_) => {}
             Trouble::MirrorsPause(lasts) => {
                 (0..self.mirrors.len()).for_each(|it| self.pause(Node::Mirror(it), lasts));
             }
@@ -217,6 +219,31 @@ impl World {
             Trouble::Reconnection(_) => {
                 (crowd.listeners.clone()).for_each(|it| self.end_sessions(it));
             }
+        }
+    }
+
+    fn limp_in_turn(&mut self, scene: &Scene, now: Time) {
+        let (Trouble::Ledger(limps), period) = (scene.trouble, LIMP_PERIOD.as_secs()) else {
+            return;
+        };
+        let since = (now.checked_sub(scene.lasts[0])).filter(|it| *it < scene.lasts[1]);
+        let turn = since.and_then(|it| it.as_secs().checked_sub(2));
+        let limp = turn.and_then(|it| limps.iter().cycle().nth((it / period) as usize));
+        let second = turn.map(|it| it % period);
+        let limp = limp.copied().filter(|_| second < Some(period - 1));
+        for node in (0..self.replicas.len()).map(Node::Replica) {
+            let mut capacity = scene.fleet.replicas.1;
+            if limp == Some(Limp::Slows) {
+                capacity.cores *= 2.0 / 3.0;
+            }
+            self.net.set_capacity(node, capacity);
+            self.net.machine(node).disk_delay = 2 * PROOF * u32::from(limp == Some(Limp::Lags));
+            if (limp, second) == (Some(Limp::Stalls), Some(0)) {
+                self.pause(node, Duration::from_secs(1));
+            }
+        }
+        if (limp, second) == (Some(Limp::HandsOver), Some(0)) {
+            self.begin_term(self.log.leader.map(|it| (it + 1) % self.replicas.len()));
         }
     }
 

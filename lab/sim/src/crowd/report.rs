@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tally_gateway_machine::Kind as Work;
 
 use super::{Scene, Trouble};
 use crate::network::{Kind, Node, Stage};
@@ -41,6 +42,8 @@ pub(super) struct Sample {
     watches: usize,
     proofs: u64,
     dials: u64,
+    /// Refused by the gates: payments, their retries too, and claims.
+    shed: [u64; 2],
     blocks: u64,
     terms: u64,
     datagrams: u64,
@@ -65,7 +68,12 @@ impl World {
         sample.listeners = clients.filter(|it| it.is_listening()).count();
         let gateways = self.gateways.iter();
         let figures = gateways.map(|it| it.machine.figures(self.epoch + self.net.now));
-        sample.watches = figures.map(|it| it.accounts + it.mailboxes).sum();
+        for it in figures {
+            let shed = |kind: Work| it.calls[kind as usize].shed;
+            sample.watches += it.accounts + it.mailboxes;
+            sample.shed[0] += shed(Work::Payments) + shed(Work::Retries);
+            sample.shed[1] += shed(Work::Claims);
+        }
         let count = |what| *self.net.counts.get(what).unwrap_or(&0);
         (sample.proofs, sample.dials) = (count("proofs in the pool"), count("dials of phones"));
         (sample.blocks, sample.terms) = (self.oracle.report().height, self.log.term);
@@ -100,8 +108,14 @@ impl Report {
             "overload: payments got too little: {:.0}%",
             100.0 * share
         );
+        let is_faulty = matches!(scene.trouble, Trouble::Outage | Trouble::Ledger(_));
+        let shed = self.change(0..self.samples.len() - 1, |it| it.shed[0]) * scene.scale;
         ensure!(
-            scene.peak > 1.0 || scene.trouble == Trouble::Outage || self.was_calm_at_its_peak(),
+            shed == 0 || scene.peak > 1.0 || !matches!(scene.trouble, Trouble::Ledger(_)),
+            "overload: payments that fit were refused: {shed}"
+        );
+        ensure!(
+            scene.peak > 1.0 || is_faulty || self.was_calm_at_its_peak(),
             "a load that fits had a p99 of {}",
             shown(self.wait(began..fell, 0.99))
         );
@@ -123,7 +137,7 @@ impl Report {
         );
         let moves = self.change(0..self.samples.len() - 1, |it| it.terms);
         ensure!(
-            moves == 0 || scene.trouble == Trouble::Outage,
+            moves == 0 || is_faulty,
             "the load moved the lead: {moves} times"
         );
         if let Trouble::Reconnection(within) = scene.trouble {
@@ -283,10 +297,12 @@ impl Report {
         for quantile in [0.5, 0.99] {
             write!(f, " {:>6}", shown(self.wait(span.clone(), quantile)))?;
         }
-        let counts: [fn(&Sample) -> u64; 7] = [
+        let counts: [fn(&Sample) -> u64; 9] = [
             |it| it.claims,
             |it| it.failures,
             |it| it.proofs,
+            |it| it.shed[0],
+            |it| it.shed[1],
             |it| it.failed_reads,
             |it| it.datagrams,
             |it| it.dropped,
@@ -328,7 +344,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(
             f,
-            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs no read  UDP in dropped   dials  listen watches blocks \
+            " seconds   taps   paid  p50 s  p99 s  claims  failed  proofs  shed p  shed c no read  UDP in dropped   dials  listen watches blocks \
              terms  gateway dispatch  replica  (% of cores/link); replicas' MB/s"
         )?;
         let [began, fell, end] = self.turning_points();

@@ -49,6 +49,21 @@ pub enum Trouble {
     Reconnection(Duration),
     /// Every listener begins to expect money, and so holds two connections and pings them.
     Pings,
+    /// From its third second on, the ledger has these troubles in turn, one in each `LIMP_PERIOD`.
+    Ledger(&'static [Limp]),
+}
+
+pub(super) const LIMP_PERIOD: Duration = seconds(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Limp {
+    /// For 4 s every disk takes 0.4 s for a write. The way is longer, and no narrower.
+    Lags,
+    /// For 4 s the replicas have two thirds of their cores.
+    Slows,
+    /// No replica runs for a second.
+    Stalls,
+    HandsOver,
 }
 
 /// How many machines each role has, and what one of them can carry.
@@ -233,6 +248,44 @@ impl Scene {
             calm_within: Duration::ZERO,
             failed_reads: 1.0,
             finishes_claims: true,
+        }
+    }
+
+    /// The spike of `workloads/country.toml` in three regions, on replicas that just carry it with its claims.
+    /// Each gateway stands for six. The leader's credit is not scaled, so only the gates protect the ledger.
+    pub fn country(limps: &'static [Limp]) -> Self {
+        let it = Self::past_the_limit(Narrow::ReplicaCores, 1.0, 0.8, seconds(20));
+        let times = |count: usize| Capacity {
+            cores: Capacity::SERVER.cores * count as f64,
+            bytes_a_second: Capacity::SERVER.bytes_a_second * count as f64,
+            packets_a_second: Capacity::SERVER.packets_a_second * count as f64,
+            socket_bytes: Capacity::SERVER.socket_bytes * count,
+            ..Capacity::SERVER
+        };
+        let replica = Capacity {
+            cores: 3.2,
+            ..times(2)
+        };
+        Self {
+            scale: 250,
+            fleet: Fleet {
+                zones: 3,
+                gateways: (9, times(6)),
+                dispatchers: (3, times(7)),
+                replicas: (5, replica),
+                proofs_a_second: 210_000.0,
+                ..it.fleet
+            },
+            mix: Mix {
+                reads_a_tap: 1.0,
+                ..it.mix
+            },
+            limit: 100_000.0,
+            calm: 0.3,
+            trouble: Trouble::Ledger(limps),
+            lasts: [seconds(4), seconds(20), seconds(10)],
+            calm_within: seconds(5),
+            ..it
         }
     }
 
