@@ -79,8 +79,7 @@ impl Backoff {
         (self.packets, self.dials) = Default::default();
     }
 
-    /// Its host has answered, so nothing listens there. That is no sign of an overload.
-    pub fn handle_refused_dial(&mut self) {
+    pub fn refund_dial(&mut self) {
         self.dials = Pace::default();
     }
 

@@ -111,6 +111,10 @@ impl RetryBudget {
         self.pay_off(1.0, 0.0);
     }
 
+    pub fn refund_dial(&mut self) {
+        self.dials_owed = (self.dials_owed - 1.0).max(0.0);
+    }
+
     fn advance(&mut self, now: Duration) {
         let passed = now.saturating_sub(self.as_of);
         self.as_of += passed;

@@ -2,7 +2,7 @@
 //! repeat, so it may be on several at once, and the first answer ends it. Each try after the
 //! first is charged to the client's budget.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::RngExt;
 use tally_api::{
@@ -44,6 +44,8 @@ pub(super) struct Delivery {
     scouts: Vec<Socket>,
     /// Servers that failed this call. That counts against them only if another answers it.
     failed: Vec<usize>,
+    /// When each server that could not be reached last failed it.
+    unreached: BTreeMap<usize, Duration>,
     refusal: Option<Refusal>,
     /// A full gateway has refused one copy, and until then the call only waits for its silent ones.
     paused_until: Option<Duration>,
@@ -127,6 +129,7 @@ impl Delivery {
             copies: Vec::new(),
             scouts: Vec::new(),
             failed: Vec::new(),
+            unreached: BTreeMap::new(),
             refusal: None,
             paused_until: None,
             next_round: servers.now(),
@@ -217,7 +220,8 @@ impl Delivery {
         }
     }
 
-    /// The connection has ended, or could not be made. Each link paces its own dialling.
+    /// The connection has ended, or could not be made. Each link paces its own dialling. The call ends
+    /// once every server has failed it, and none has been heard in between.
     pub fn failed_on(
         &mut self,
         servers: &mut Servers,
@@ -233,6 +237,12 @@ impl Delivery {
             // A crowd is connecting, and most likely to every gateway.
             let pause = (servers.common.rng).random_range(RETRY_PAUSE..LONGEST_PAUSE_IN_A_CROWD);
             return Some(refusal.with_retry_after(pause).into());
+        }
+        self.unreached.insert(server, servers.now());
+        (self.unreached).retain(|_, at| Some(*at) >= servers.common.heard_at);
+        // Dials are spaced, so one copy may always be waiting for its own while another fails.
+        if self.unreached.len() == servers.count {
+            return Some(refusal.into());
         }
         self.failed.push(server);
         self.refusal = Some(refusal);
@@ -462,6 +472,7 @@ impl Delivery {
             self.wait == Wait::Subscription && self.copies.iter().any(|it| !it.is_silent());
         let mut passed_over = Vec::new();
         servers.put_other_zones_first(&mut self.untried, self.copies.iter().map(|it| it.server));
+        (self.untried).sort_by_key(|server| self.unreached.get(server).copied());
         if is_charged {
             // A call may get only one retry, so those of successive calls must not all go the same way.
             (self.untried).sort_by_cached_key(|&server| servers.refused_at(server));

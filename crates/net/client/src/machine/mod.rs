@@ -475,6 +475,7 @@ fn common(now: Duration, patience: Patience, is_alone: bool, reserve: u8, rng: S
         now,
         patience,
         is_alone,
+        heard_at: None,
         budget: RetryBudget::new(now, reserve),
         backoff: Default::default(),
         rng,

@@ -10,7 +10,7 @@ use tally_api::{
 };
 use tally_client::{
     Patience,
-    machine::{Heard, Known, Machine, Output, Received, Socket},
+    machine::{Failure, Heard, Known, Machine, Output, Received, Socket},
 };
 
 use crate::world::{RELEASED, ms};
@@ -22,7 +22,6 @@ const fn seconds(count: u64) -> Duration {
 
 type Input = Box<dyn FnOnce(&mut Machine, Duration)>;
 
-/// The system of every gateway takes connections.
 struct Scene {
     machine: Machine,
     now: Duration,
@@ -31,6 +30,8 @@ struct Scene {
     /// The first gateway that is asked says nothing, and this is its socket and the request's number.
     stalled: Option<Option<(Socket, u64)>>,
     is_paid: bool,
+    /// Otherwise the system of every gateway takes connections.
+    refuses_dials_after: Option<Duration>,
     /// How long they take over a handshake or a ping, if they answer.
     session_delay: Option<Duration>,
     inputs: VecDeque<(Duration, Input)>,
@@ -48,6 +49,7 @@ impl Scene {
             pause: None,
             stalled: None,
             is_paid: false,
+            refuses_dials_after: None,
             session_delay: None,
             inputs: VecDeque::new(),
             datagrams: Vec::new(),
@@ -58,6 +60,10 @@ impl Scene {
     }
 
     fn phone(seed: u64, patience: Patience) -> Self {
+        Self::phone_among(6, seed, patience)
+    }
+
+    fn phone_among(gateways: usize, seed: u64, patience: Patience) -> Self {
         let known = Known {
             round_trip: Some(ROUND_TRIP),
             udp_is_sure: true,
@@ -65,7 +71,13 @@ impl Scene {
             ..Known::default()
         };
         let rng = StdRng::seed_from_u64(seed);
-        Self::of(Machine::phone(Duration::ZERO, 6, patience, known, rng))
+        Self::of(Machine::phone(
+            Duration::ZERO,
+            gateways,
+            patience,
+            known,
+            rng,
+        ))
     }
 
     fn later(&mut self, delay: Duration, input: impl FnOnce(&mut Machine, Duration) + 'static) {
@@ -142,8 +154,10 @@ impl Scene {
             Output::Probe { .. } => self.datagrams.push((now, Class::Unknown)),
             Output::Dial { socket, .. } => {
                 self.dials.push(now);
-                self.later(Duration::ZERO, move |it, now| {
-                    it.handle_connected(now, socket)
+                let refusal = self.refuses_dials_after;
+                self.later(refusal.unwrap_or_default(), move |it, now| match refusal {
+                    Some(_) => it.handle_failure(now, socket, Failure::Broken("refused".into())),
+                    None => it.handle_connected(now, socket),
                 });
             }
             Output::ShakeHands { socket, .. } if let Some(delay) = self.session_delay => {
@@ -294,6 +308,25 @@ fn a_phone_that_hears_nothing_sends_under_half_of_what_it_did_but_never_gives_up
                 after.0 - before.0 < ms(4600),
                 "seed {seed}: {:?}",
                 today.datagrams
+            );
+        }
+    }
+}
+
+#[test]
+fn a_call_is_refused_soon_once_every_gateway_has_failed_it() {
+    let calls = [prove(|_| ()), Call::TIP.at_least(0).into()];
+    for (gateways, within) in [(2, 4), (3, 6), (6, 12)] {
+        for (seed, call) in (0..200).zip(calls.iter().cycle()) {
+            let mut scene = Scene::phone_among(gateways, seed, Patience::PHONE);
+            scene.refuses_dials_after = Some(ms(5 * seed));
+            let scene = scene.play(call, seconds(within));
+            let cause = scene.refusals.first().map(Refusal::cause);
+            assert_eq!(
+                cause,
+                Some(Cause::Unavailable),
+                "seed {seed}: {:?}",
+                scene.dials
             );
         }
     }

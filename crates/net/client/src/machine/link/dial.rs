@@ -160,8 +160,10 @@ impl Dial {
         if is_crowded {
             link.state.spare_at = link.now + link.backoff(SPARE_PAUSE, SPARE_PAUSE, 1);
             link.state.is_crowded = true;
-        } else if matches!(*self, Self::Connecting { since, .. } if link.now - since < HICCUP) {
-            link.common.backoff.handle_refused_dial();
+        } else if matches!(*self, Self::Connecting { .. }) {
+            // No gateway has had to work for it, so it has added to no overload.
+            link.common.backoff.refund_dial();
+            link.common.budget.refund_dial();
         }
         let takes_datagrams =
             (link.state.datagram_heard_at).is_some_and(|at| link.now - at < LINGER);

@@ -25,6 +25,8 @@ pub(in crate::machine) struct Common {
     pub patience: Patience,
     /// The client has no other address to turn to.
     pub is_alone: bool,
+    /// When any server last spoke.
+    pub heard_at: Option<Duration>,
     pub budget: RetryBudget,
     pub backoff: Backoff,
     pub rng: StdRng,
@@ -158,7 +160,7 @@ impl Scope<'_> {
     /// The server itself has spoken, and perhaps with replies. Its system takes connections even
     /// while it is frozen.
     pub(super) fn hear(&mut self, replies: impl IntoIterator<Item = (u64, ReplyBody)>) {
-        self.memory.silent_since = None;
+        (self.memory.silent_since, self.common.heard_at) = (None, Some(self.now));
         self.common.backoff.end();
         self.state.hear(self.now);
         for (id, reply) in replies {
