@@ -43,6 +43,8 @@ pub struct Driver {
     pub slicer: Slicer,
     pub stash: Stash,
     pub store: OnceLock<Arc<tally_history::Store>>,
+    /// Set once it has fetched the reserved jobs that it lacked when it began to serve.
+    pub refilled: OnceLock<()>,
     /// The machine bounds what is in each of these.
     pub steps: blocking::Sender<Step>,
     pub events: blocking::Sender<Event>,
@@ -93,6 +95,7 @@ impl Driver {
             slicer,
             stash: Stash::default(),
             store: OnceLock::new(),
+            refilled: OnceLock::new(),
             steps: steps.0,
             events: events.0,
             chores: chores.0,
@@ -220,6 +223,13 @@ impl Driver {
         let alarms = alarms.into_iter().flatten().collect();
         self.tell(|machine, now| machine.handle_read(now, tally_ledger::bytes_read()));
         let mut status = self.tell(|machine, now| machine.status(now, missing, alarms));
+        if status.ready && self.tip.borrow().view.reservations().is_empty() {
+            _ = self.refilled.set(());
+        }
+        // Whoever empties replicas in turn waits for each to be ready.
+        if status.ready && self.refilled.get().is_none() {
+            (status.ready, status.state) = (false, "fetching jobs".to_owned());
+        }
         status.details["copies_used"] = self.stash.taken().into();
         status.details["mailbox_runs"] = serde_json::json!(archive.mailbox_runs());
         status

@@ -1,6 +1,8 @@
 //! Fetches the reserved jobs that this replica lacks, since it was away, slow or emptied. So a job that was
 //! on a bare majority of disks is soon on all, and disks can be lost one after another.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use prost::Message;
 use tally_api::pb::{JobIds, job_store_client::JobStoreClient};
@@ -21,7 +23,7 @@ pub async fn run(jobs: Jobs, links: Links) -> Result<()> {
         "Reserved jobs that are not on this replica's disk, or -1 until it can tell",
     );
     gauge.set(-1);
-    let mut was_serving = false;
+    let (mut was_serving, mut answered) = (false, BTreeSet::new());
     for turn in 0_usize.. {
         sleep(READING_LIFE / 2).await;
         let is_serving = jobs.driver.serving_tip().is_ok();
@@ -32,10 +34,15 @@ pub async fn run(jobs: Jobs, links: Links) -> Result<()> {
         let can_tell = std::mem::replace(&mut was_serving, is_serving) && is_serving;
         gauge.set(if can_tell { lacking.len() as i64 } else { -1 });
         let peers = Vec::from_iter(links.peers().iter());
-        if let Some(place) = turn.checked_rem(peers.len())
-            && let Err(error) = fetch(&jobs, &links, peers[place], &lacking).await
-        {
-            tracing::debug!(peer = peers[place], "no jobs: {error:#}");
+        if let Some(peer) = turn.checked_rem(peers.len()).map(|it| peers[it]) {
+            match fetch(&jobs, &links, peer, &lacking).await {
+                Ok(()) => answered.extend(can_tell.then_some(peer)),
+                Err(error) => tracing::debug!(peer, "no jobs: {error:#}"),
+            }
+        }
+        // What no peer has is not waited for.
+        if can_tell && (lacking.is_empty() || peers.iter().all(|it| answered.contains(it))) {
+            _ = jobs.driver.refilled.set(());
         }
     }
     Ok(())
