@@ -40,7 +40,15 @@ pub struct Question {
 impl Question {
     /// From a client that is no device, and listens for no answer.
     pub fn stray(now: Time, gateway: usize, call: Call) -> Self {
-        Self::heard(now, gateway, call.at_least(0))
+        let order_keys = matches!(call, Call::Prove { .. }).then_some(u64::MAX >> 1);
+        Self::heard(
+            now,
+            gateway,
+            Request {
+                order_keys,
+                ..call.at_least(0)
+            },
+        )
     }
 
     /// A real client's, as its gateway knows it.
@@ -332,7 +340,7 @@ impl World {
 
     fn ask(&mut self, index: usize, call: Option<CallId>, mut request: Request) -> Result<()> {
         if self.setting.has_old_wallets {
-            (request.is_void, request.is_cancel) = (None, None);
+            (request.is_void, request.is_cancel, request.order_keys) = (None, None, None);
         }
         let (it, node) = (&mut self.devices[index], Node::Device(index));
         let is_probe = request == Call::TIP.at_least(0);

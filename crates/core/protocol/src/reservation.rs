@@ -66,6 +66,32 @@ pub struct Reserve {
     pub asked_at: u64,
     /// The gateway's height when the job came. A rulebook of a later block may refuse the job.
     pub checked_at: u64,
+    /// Only gateways read it, to tell whose cancel a rival is.
+    pub keys: OrderKeys,
+}
+
+/// A Bloom filter of the keys of some orders. They are hashed under a secret of their account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderKeys(pub u64);
+
+impl OrderKeys {
+    pub const NONE: Self = Self(0);
+    /// Of a wallet that does not tell, as none up to 0.6.0 does. No other sets the top bit.
+    pub const UNTOLD: Self = Self(u64::MAX);
+    const BITS_OF_KEY: u32 = 4;
+
+    pub fn with(self, hashed_key: [u8; 32]) -> Self {
+        let add = |bits: u64, byte: u8| match bits.count_ones() < Self::BITS_OF_KEY {
+            true => bits | 1 << (byte % 63),
+            false => bits,
+        };
+        Self(self.0 | hashed_key.into_iter().fold(0, add))
+    }
+
+    /// True of two with a key in common. Two different keys seem so twice in a million, and dozens mostly do.
+    pub fn may_share_one(self, other: Self) -> bool {
+        (self.0 & other.0).count_ones() >= Self::BITS_OF_KEY
+    }
 }
 
 impl Reserve {
@@ -84,6 +110,7 @@ pub struct Reservation {
     /// The first block whose clock is past this ends it.
     pub until: u64,
     pub asked_at: u64,
+    pub keys: OrderKeys,
     /// The height of the block that granted it.
     pub granted_at: u64,
     /// The gateway that must see its job through.

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use tally_api::Request;
-use tally_protocol::{Hash, Intent, Supply};
+use tally_protocol::{Hash, Intent, OrderKeys, Supply};
 
 use crate::accounts::{AccountKey, key_of};
 
@@ -25,6 +25,7 @@ pub(crate) struct Placed {
     /// Its sender's words, if it gave any.
     pub is_void: Option<bool>,
     pub is_cancel: Option<bool>,
+    pub keys: OrderKeys,
     intent: Intent,
 }
 
@@ -40,6 +41,7 @@ impl From<Intent> for Placed {
             is_claim: intent.is_claim(),
             is_void: None,
             is_cancel: None,
+            keys: OrderKeys::UNTOLD,
             intent,
         }
     }
@@ -50,6 +52,7 @@ impl Placed {
         Self {
             is_void: request.is_void,
             is_cancel: request.is_cancel,
+            keys: request.order_keys.map_or(OrderKeys::UNTOLD, OrderKeys),
             ..intent.into()
         }
     }

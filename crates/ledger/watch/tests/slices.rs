@@ -84,6 +84,7 @@ impl Ledger {
             new: [0; 16],
             until: 0,
             asked_at: 0,
+            keys: tally_protocol::OrderKeys::UNTOLD,
             granted_at: self.height,
             keeper,
         };

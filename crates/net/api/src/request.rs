@@ -21,6 +21,8 @@ pub struct Request {
     pub is_void: Option<bool>,
     /// Only with a `Prove` or a `Submit` that moves nothing: whether its owner asked for it, if its wallet says.
     pub is_cancel: Option<bool>,
+    /// Only with a `Prove` or a `Submit`: the [`OrderKeys`](tally_protocol::OrderKeys) that it pays or cancels.
+    pub order_keys: Option<u64>,
     /// Only with `Notes`: that field of the newest header that the client has seen.
     pub restored_ms: Option<u64>,
     /// A replica is to refuse it rather than wait for its object store. Only with reads of old blocks.
@@ -90,6 +92,7 @@ impl Call {
             pass: None,
             is_void: None,
             is_cancel: None,
+            order_keys: None,
             restored_ms: None,
             skips_store: false,
         }
@@ -150,10 +153,11 @@ calls! {
     GetTransactions(GetTransactionsRequest) = Transactions { account, block, from_nonce }
         or skips_store;
     GetOutcome(GetOutcomeRequest) = Outcome { intent, wait_ms } or skips_store;
-    Submit(SubmitRequest) = Submit { intent, reference, proof } and pass with is_cancel;
+    Submit(SubmitRequest) = Submit { intent, reference, proof } and pass with is_cancel
+        with order_keys;
     Prove(ProveRequest) = Prove {
         intent, sealed_witness, ticket, own_proof_ms, anchor_height, patience_ms
-    } and pass with is_void with is_cancel;
+    } and pass with is_void with is_cancel with order_keys;
 }
 
 impl TryFrom<CallBody> for Request {

@@ -64,6 +64,7 @@ fn reserve(tip: &Header, intent: &Intent) -> Order {
         until: intent.deadline().min(tip.clock_ms + 600_000),
         order_by: tip.clock_ms + 30_000,
         asked_at: tip.clock_ms,
+        keys: tally_protocol::OrderKeys::UNTOLD,
         checked_at: tip.height,
     })
 }
@@ -123,17 +124,18 @@ async fn a_reservation_and_its_job_outlive_the_loss_of_every_disk_in_turn() {
         ids: intent.id().0.to_vec().into(),
     };
     let has_job = async |link: &Channel| {
-        let found = JobStoreClient::new(link.clone())
-            .get_jobs(ids.clone())
-            .await;
-        (found.ok()?.into_inner().jobs == [job.clone()]).then_some(())
+        let ask = async || {
+            let mut client = JobStoreClient::new(link.clone());
+            client.get_jobs(ids.clone()).await.ok()
+        };
+        eventually("it answers", ask).await.into_inner().jobs == [job.clone()]
     };
     for (replica, link) in ALL.into_iter().zip(&gateways) {
         replicas.kill(replica);
         replicas.wipe(replica).unwrap();
         replicas.start(replica).unwrap();
         replicas.wait_ready(&ALL).await.unwrap();
-        eventually("it has the job again", async || has_job(link).await).await;
+        assert!(has_job(link).await, "{replica} is ready without the job");
     }
     replicas.kill_all();
     ALL.iter().for_each(|it| replicas.start(*it).unwrap());

@@ -126,6 +126,16 @@ async fn an_accepted_payment_is_made_after_its_device_has_left() {
 }
 
 #[tokio::test]
+async fn an_accepted_payment_is_cancelled_by_its_own_key() {
+    let (town, issuer) = Town::with_one_slot().await;
+    let ann = town.person("ann").await;
+    town.queue_a_payment(&issuer, &ann).await;
+    assert_eq!(issuer.json(&["cancel", "k"]).await["status"], "cancelled");
+    assert_eq!(ann.money().await, [0, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
 async fn a_cancelled_payment_is_never_made() {
     let (town, issuer) = Town::start().await;
     let ann = town.person("ann").await;

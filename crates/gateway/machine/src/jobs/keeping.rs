@@ -388,8 +388,8 @@ impl<C: Caller> Jobs<C> {
         let states = [intent.old_commitment, intent.new_commitment].map(|it| Reserve::half(&it));
         let is_it = (it.intent, [it.old, it.new]) == (intent.id(), states);
         let is_owed = self.keeping.debts.get(&job.slot()) == Some(&Debt::Fetch);
-        job.queued_since = place_of(chain, now, it);
-        (is_it && is_owed && intent.deadline > chain.tip().clock_ms).then_some(job)
+        (job.queued_since, job.intent.keys) = (place_of(chain, now, it), it.keys);
+        (is_it && is_owed && job.intent.deadline > chain.tip().clock_ms).then_some(job)
     }
 
     /// With no patience yet.

@@ -201,6 +201,7 @@ impl<C: Caller> Jobs<C> {
                 order_by: 0,
                 asked_at: chain.clock_ms(now).saturating_sub(waited_ms),
                 checked_at: checked_at(job.came_at),
+                keys: intent.keys,
             };
             let stored = pb::StoredJob {
                 intent: intent.bytes().clone(),

@@ -1,13 +1,13 @@
 //! Only one job of a nonce commits, and a reservation says which.
 //!
-//! Its rivals leave the pool and wait, in case it ends. The one exception is a cancel, a change of keys or
-//! a veto that came after the grant. The ledger tells "after" by the proof's reference, so no earlier one
-//! may reach the log with a later proof. Nor can it tell a cancel from a wallet's own void, which must wait.
+//! Its rivals leave the pool and wait, in case it ends. The one exception is its own cancel, a change of keys
+//! or a veto that came after the grant. The ledger tells "after" by the proof's reference, so no earlier one
+//! may reach the log with a later proof. Only the sender's word tells those from other voids, which must wait.
 
 use std::time::Instant;
 
 use tally_api::{Cause, Refusal};
-use tally_protocol::{Order as LedgerOrder, Rejection, Reservation, Reserve};
+use tally_protocol::{Order as LedgerOrder, OrderKeys, Rejection, Reservation, Reserve};
 
 use super::{
     Ending, JobId, Jobs,
@@ -76,7 +76,9 @@ impl<C: Caller> Jobs<C> {
 /// Only on arrival, so that waiting does not turn a void into a change of keys.
 pub(super) fn guess_if_asked_for(chain: &ChainView, intent: &mut Placed) {
     let time_left_ms = intent.deadline.saturating_sub(chain.tip().clock_ms);
-    (intent.is_cancel).get_or_insert(time_left_ms <= LONGEST_CHANGE_OF_KEYS_MS);
+    if time_left_ms <= LONGEST_CHANGE_OF_KEYS_MS {
+        intent.is_cancel.get_or_insert(true);
+    }
 }
 
 /// Until then the gateway cannot tell whether its proof would pass a reservation that it came before.
@@ -93,13 +95,22 @@ fn reserved_rival<'a, C>(chain: &'a ChainView, job: &Job<C>) -> Option<&'a Reser
 }
 
 pub(super) fn is_held_back<C>(chain: &ChainView, job: &Job<C>) -> bool {
-    reserved_rival(chain, job).is_some_and(|it| !(job.came_after(it) && is_asked_for(job)))
+    reserved_rival(chain, job).is_some_and(|it| !(job.came_after(it) && may_end_it(chain, job)))
 }
 
-/// Whether it is a cancel, a change of keys or a veto.
-fn is_asked_for<C>(job: &Job<C>) -> bool {
-    let intent = &job.intent;
-    intent.is_veto() || intent.moves_nothing() && intent.is_cancel == Some(true)
+/// Whether it may end the first payment that is reserved from its nonce on, with the claims below that.
+fn may_end_it<C>(chain: &ChainView, job: &Job<C>) -> bool {
+    let (intent, (account, nonce)) = (&job.intent, job.slot());
+    let reserved = chain.accounts.reservations(&account).iter();
+    let mut payments = reserved.filter(|it| it.nonce >= nonce && it.keys != OrderKeys::NONE);
+    let paid = payments.next().map_or(OrderKeys::NONE, |it| it.keys);
+    match intent.is_cancel {
+        _ if !intent.moves_nothing() => intent.is_veto(),
+        Some(true) => intent.keys == OrderKeys::UNTOLD || intent.keys.may_share_one(paid),
+        Some(false) => false,
+        // Between wallets that tell nothing it may be the cancel, and races as it did under release 0.6.0.
+        None => paid == OrderKeys::UNTOLD,
+    }
 }
 
 /// Why a job that may pass a reservation needs a newer proof to do so, if it does.

@@ -7,7 +7,7 @@ use tally_protocol::{CONTEST_MS, Intent, Nullifier};
 
 use crate::{
     network::{MOVED_MS, Network, QUEUE},
-    world::{GOOD_WITNESS, World},
+    world::{GOOD_WITNESS, GRANT_MS, KEY, World},
 };
 
 /// A claim, another payment, a cancel and a veto, all for the nonce of `payment`.
@@ -55,22 +55,39 @@ fn only_a_later_cancel_or_veto_takes_the_nonce_at_any_gateway_however_it_is_prov
     }
 }
 
+fn is_accepted_with(network: &mut Network, intent: &Intent, order_keys: Option<u64>) -> bool {
+    let phone = network.at(0).request(Request {
+        order_keys,
+        ..World::prove_call(intent, GOOD_WITNESS, 0).at_least(0)
+    });
+    network.run(GRANT_MS + 300);
+    phone.was_promised()
+}
+
 #[test]
-fn a_void_that_nobody_asked_for_waits_for_an_accepted_payment() {
-    // What its wallet says, the minutes that it has to live, and whether it wins.
+fn a_void_waits_for_an_accepted_payment_unless_it_may_be_that_ones_cancel() {
+    let (own, other, untold) = (Some(KEY), Some(KEY << 1), None);
+    // The payment's keys, what the void's wallet says, the minutes that it has to live, and whether it wins.
     let cases = [
-        (Some(true), 60, true),
-        (Some(false), 60, false),
-        (Some(false), 2, false),
-        (None, 60, false),
-        (None, 2, true),
+        (own, (Some(true), own), 60, true),
+        (own, (Some(true), Some(KEY | KEY << 8)), 60, true),
+        (own, (Some(true), other), 60, false),
+        (own, (Some(true), other), 2, false),
+        (own, (Some(true), untold), 60, true),
+        (own, (Some(false), own), 60, false),
+        (own, (Some(false), own), 2, false),
+        (own, (None, untold), 60, false),
+        (own, (None, untold), 2, true),
+        (Some(u64::MAX >> 1), (None, untold), 60, false),
+        (untold, (None, untold), 60, true),
+        (untold, (Some(true), other), 60, true),
+        (untold, (Some(false), Some(0)), 60, false),
     ];
-    for (is_cancel, minutes, wins) in cases {
+    for (paid, (is_cancel, order_keys), minutes, wins) in cases {
         for (gateway, is_submitted) in [(0, false), (0, true), (1, false), (1, true)] {
             let mut network = Network::new(2);
             let payment = network.payments(1);
-            network.accept(0, &payment);
-            network.run(300);
+            assert!(is_accepted_with(&mut network, &payment[0], paid));
             let world = network.at(gateway);
             let deadline = world.ledger.tip().clock_ms + minutes * 60_000;
             let void = [world.changed(&rivals(world, &payment[0])[2], |it| it.deadline = deadline)];
@@ -81,13 +98,44 @@ fn a_void_that_nobody_asked_for_waits_for_an_accepted_payment() {
             };
             world.request(Request {
                 is_cancel,
+                order_keys,
                 ..call.at_least(0)
             });
             network.run(11_000);
             let commits = [&payment, &void[..]].map(|it| network.committed(it) == 1);
-            let case = format!("{is_cancel:?} {minutes} {gateway} {is_submitted}");
+            let case =
+                format!("{paid:?} {is_cancel:?} {order_keys:?} {minutes} {gateway} {is_submitted}");
             assert_eq!(commits, [!wins, wins], "{case}");
         }
+    }
+}
+
+#[test]
+fn a_cancel_passes_the_claims_below_its_payment_and_no_other_payment() {
+    for is_on_a_claim in [true, false] {
+        let mut network = Network::new(2);
+        let payment = network.payments(1).remove(0);
+        let world = network.at(0);
+        let (first, keys) = match is_on_a_claim {
+            true => (world.claiming(&payment, 1), 0),
+            false => (payment.clone(), KEY << 1),
+        };
+        let (second, cancel) = (
+            world.paying(&world.child(&first)),
+            rivals(world, &payment)[2].clone(),
+        );
+        assert_eq!(
+            is_accepted_with(&mut network, &first, Some(keys)),
+            !is_on_a_claim
+        );
+        assert!(is_accepted_with(&mut network, &second, Some(KEY)));
+        network.at(1).submit(&cancel);
+        network.run(11_000);
+        assert_eq!(network.committed(&[cancel]), usize::from(is_on_a_claim));
+        assert_eq!(
+            network.committed(&[first, second]),
+            2 * usize::from(!is_on_a_claim)
+        );
     }
 }
 

@@ -82,6 +82,7 @@ pub fn reserve(intent: &Intent, order_by: u64, until: u64) -> Order {
         until,
         order_by,
         asked_at: 0,
+        keys: tally_protocol::OrderKeys::UNTOLD,
         checked_at: 0,
     })
 }

@@ -311,6 +311,7 @@ impl Step<'_> {
             new: wanted.new,
             until: wanted.until.min(clock + MAX_RESERVATION_MS),
             asked_at: wanted.asked_at,
+            keys: wanted.keys,
             granted_at: self.height,
             keeper,
         };

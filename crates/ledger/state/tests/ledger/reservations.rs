@@ -43,6 +43,7 @@ impl Chain {
             until: self.clock() + for_ms,
             order_by: self.clock() + 8 * BLOCK_MS,
             asked_at: self.clock(),
+            keys: tally_protocol::OrderKeys::UNTOLD,
             checked_at: self.view().height(),
         }
     }

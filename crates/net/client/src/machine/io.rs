@@ -67,6 +67,7 @@ pub enum Output {
 
 /// What a TLS hello carries beside the protocol's name.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each dial")]
 pub enum Hello {
     Plain,
     /// The session is only for a second copy of a subscription.

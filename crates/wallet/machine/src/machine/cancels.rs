@@ -6,10 +6,10 @@
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{Intent, IntentId};
+use tally_protocol::{Intent, IntentId, OrderKeys};
 
-use super::{Change, Core, work::Step};
-use crate::Key;
+use super::{Change, Core, chain::Attempt, orders::Orders, work::Step};
+use crate::{Key, keys::derive};
 
 /// An attempt that was built after the last cancel of each of these keys, and voids them.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,21 @@ pub(super) struct Cancels {
 }
 
 impl Core {
+    /// Those that the attempt carries out, or else cancels. A change of keys names none, since it may end any payment.
+    pub fn order_keys(&self, attempt: &Attempt, orders: &Orders) -> Option<OrderKeys> {
+        let secret = self.keys.record_secret(self.progress.generation);
+        let add =
+            |all: OrderKeys, key: &Key| all.with(derive(&secret, "order", key.as_str().as_bytes()));
+        match attempt.is_cancel {
+            Some(true) if !attempt.keys.is_empty() => None,
+            Some(true) => {
+                let cancelled = orders.doomed().filter(|it| it.is_called_off());
+                Some(cancelled.map(|it| &it.order.key).fold(OrderKeys::NONE, add))
+            }
+            _ => Some(attempt.keys.iter().fold(OrderKeys::NONE, add)),
+        }
+    }
+
     /// `key` is cancelled anew, so no void that is built already will do.
     pub fn forget_cancels_of(&mut self, key: &Key) {
         let Some(Cancels { sent, is_unsaved }) = self.cancels() else {

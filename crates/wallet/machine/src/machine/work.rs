@@ -165,8 +165,10 @@ impl<'a> Step<'a> {
             }
             if let (Topic::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
                 (question.topic, &question.call)
+                && let Some(attempt) = work.chain.get(serial)
             {
-                request.is_cancel = work.chain.get(serial).and_then(|it| it.is_cancel);
+                request.is_cancel = attempt.is_cancel;
+                request.order_keys = core.order_keys(attempt, &work.orders).map(|it| it.0);
             }
             if question.topic == Topic::Subscription {
                 request.restored_ms = Some(core.progress.restored_ms);

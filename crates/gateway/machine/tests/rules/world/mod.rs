@@ -37,6 +37,8 @@ pub const BLOCK: Duration = Duration::from_millis(125);
 pub const ROW_MS: u64 = 5;
 /// A job that is far back in the pool has its reservation by then: a bundle, and a block.
 pub const GRANT_MS: u64 = 170;
+/// The filter of an order's key.
+pub const KEY: u64 = 0x0f;
 pub const GOOD_WITNESS: &[u8] = b"the owner's";
 /// The seed of the key that makes every proof.
 pub const PROVER: u8 = 40;
@@ -378,10 +380,11 @@ impl World {
         phone
     }
 
-    /// Whatever moves nothing is sent as a cancel.
+    /// All are for one key, which whatever moves nothing cancels.
     pub fn call(&mut self, call: Call) -> Phone {
         self.request(Request {
             is_cancel: Some(true),
+            order_keys: Some(KEY),
             ..call.at_least(0)
         })
     }
