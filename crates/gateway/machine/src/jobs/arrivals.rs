@@ -10,7 +10,7 @@ use tally_protocol::ChainTime;
 
 use super::{
     Ending, JobId, Jobs, Unverified,
-    job::{Job, Order, SealedWitness, Sent, Source, Stage, Waiter},
+    job::{Author, Job, Order, SealedWitness, Sent, Source, Stage, Told, Waiter},
     look_up, no_pool, refuse,
     rivals::guess_if_asked_for,
 };
@@ -98,7 +98,9 @@ impl<C: Caller> Jobs<C> {
         if let Some(pass) = pass {
             // Sound or not, it costs this thread a signature's check.
             self.junk.budget.spend(now, client, JUNK_COST);
-            job.has_pass = pass.is_for(&self.keyring.network(), &job.intent);
+            if pass.is_for(&self.keyring.network(), &job.intent) {
+                job.author = Author::HasPass;
+            }
         }
         if let Some(evicted) = self.evicted_by(&job) {
             let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");
@@ -148,7 +150,7 @@ impl<C: Caller> Jobs<C> {
         let evicted = candidates.min_by_key(|(place, (_, it))| {
             (
                 it.is_promised(),
-                it.is_owners || it.has_pass,
+                it.author != Author::Anyone,
                 !it.is_waiting(),
                 *place == 0,
             )
@@ -168,7 +170,7 @@ impl<C: Caller> Jobs<C> {
         let Some(id) = self.holding(intent) else {
             return look_up(chain, out, asker, intent);
         };
-        let is_owed = self.table[id].owes_accepted;
+        let is_owed = self.table[id].told == Told::OnlyQueued;
         let waiter = Waiter {
             asker,
             sent: Sent::Nothing,
@@ -186,7 +188,7 @@ impl<C: Caller> Jobs<C> {
     pub fn holding(&self, intent: &Placed) -> Option<JobId> {
         let rivals = self.table.at(&intent.slot);
         let copies = rivals.filter(|(_, job)| job.intent.id() == intent.id());
-        (copies.max_by_key(|(_, job)| (job.is_owners, job.proof().is_some(), !job.is_waiting())))
+        (copies.max_by_key(|(_, job)| (job.is_owners(), job.proof().is_some(), !job.is_waiting())))
             .map(|(id, _)| id)
     }
 

@@ -7,7 +7,7 @@ use tally_protocol::{Outcome, Rejection};
 
 use super::{
     Ending, JobId, Jobs, Verdicts,
-    job::{Account, Ancestry, Order, Promise, Proof, Source, Stage, Vetting},
+    job::{Account, Ancestry, Order, Promise, Proof, Source, Stage, Turn, Vetting},
     keeping::ADOPTED,
     look_up,
     rules::spoiled,
@@ -45,18 +45,18 @@ impl<C: Caller> Jobs<C> {
         };
         let is_check = matches!(event, Event::Checked { .. });
         self.proving -= usize::from(job.is_being_proved() && !is_check);
-        let Stage::Pooled {
-            ready_at, ready_by, ..
-        } = &mut job.stage
-        else {
+        let Stage::Pooled { turn, .. } = &mut job.stage else {
             return;
         };
         match event {
+            Event::Queued { .. } if matches!(turn, Turn::Held) => {}
             Event::Queued {
                 wait, longest_wait, ..
             } => {
-                *ready_at = Some(out.now + wait.min(LONGEST_JOB));
-                *ready_by = Some(out.now + longest_wait);
+                *turn = Turn::Quoted {
+                    ready_at: out.now + wait.min(LONGEST_JOB),
+                    ready_by: out.now + longest_wait,
+                };
                 self.marked.push_back(id);
             }
             Event::Checked { .. } => self.found_owners(id),
@@ -83,12 +83,15 @@ impl<C: Caller> Jobs<C> {
                 if let Source::SealedWitness(witness) = &mut job.source {
                     witness.ticket = refusal.ticket.clone();
                 }
-                job.has_lapsed |= refusal.cause == pool::Cause::OutOfTime;
+                job.setbacks.has_lapsed |= refusal.cause == pool::Cause::OutOfTime;
                 let ending = match refusal.cause {
                     // Another prover has accepted this witness, unless a stolen gateway key reserved it.
                     pool::Cause::BadWitness if job.is_promised() => {
-                        job.refusals = job.refusals.saturating_add((job.client == ADOPTED).into());
-                        match job.refusals < REFUSALS_OF_ADOPTED {
+                        job.setbacks.refusals = job
+                            .setbacks
+                            .refusals
+                            .saturating_add((job.client == ADOPTED).into());
+                        match job.setbacks.refusals < REFUSALS_OF_ADOPTED {
                             true => Ending::Setback,
                             false => ending_for(refusal),
                         }
@@ -217,7 +220,7 @@ impl<C: Caller> Jobs<C> {
                     self.suspects.committed(&row.account);
                     let lost = out.lost_races.of(&row.account);
                     (receipts.lost_races).extend(lost.map(|it| (index, it)));
-                    self.totals.taken += u64::from(!job.is_owners);
+                    self.totals.taken += u64::from(!job.is_owners());
                     self.totals.committed += 1;
                     self.fruitless_since = None;
                     let stages = match (job.proof(), job.order()) {
@@ -280,8 +283,8 @@ impl<C: Caller> Jobs<C> {
         let job = &mut self.table[id];
         match why {
             // It may have followed a parent that is being proved again.
-            Rejection::StaleAccount if job.attempts < ATTEMPTS => {
-                job.attempts += 1;
+            Rejection::StaleAccount if job.setbacks.attempts < ATTEMPTS => {
+                job.setbacks.attempts += 1;
                 self.marked
                     .extend(self.table.rivals(&self.table[id].slot()));
                 self.table[id].set_order(Order::NotYet);
@@ -309,7 +312,7 @@ impl<C: Caller> Jobs<C> {
                 let Some(refusal) = spoiled(chain, job).or(doubt) else {
                     return Ok(());
                 };
-                job.attempts = job.attempts.saturating_add(has_failed.into());
+                job.setbacks.attempts = job.setbacks.attempts.saturating_add(has_failed.into());
                 self.prove_again(out, id, refusal)
             }
             Rejection::NoteSpent | Rejection::PastDeadline => {

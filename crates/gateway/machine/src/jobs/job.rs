@@ -48,15 +48,8 @@ pub(crate) enum Stage {
         not_before: Option<Instant>,
     },
     Pooled {
-        /// The pool checks it, and will prove it once [`Job::must_be_held`] is false.
-        is_held: bool,
+        turn: Turn,
         is_check_asked: bool,
-        /// When it was last free to be proved.
-        since: Instant,
-        /// When the pool said that the proof would be ready.
-        ready_at: Option<Instant>,
-        /// When it is due in the pool's line.
-        ready_by: Option<Instant>,
     },
     Verifying {
         proof: Proof,
@@ -80,6 +73,54 @@ impl Stage {
             not_before,
         }
     }
+}
+
+/// How near a job is to a prover.
+#[derive(Clone, Copy)]
+pub(crate) enum Turn {
+    /// The pool checks it, and will prove it once [`Job::must_be_held`] is false.
+    Held,
+    /// Since then it is free to be proved. A job that finds a slot gets no quote.
+    Asked(Instant),
+    Quoted {
+        ready_at: Instant,
+        /// When it is due in the pool's promised queue.
+        ready_by: Instant,
+    },
+}
+
+/// What is known of who made a job.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Author {
+    Anyone,
+    /// It came with a sound [`Pass`](tally_api::Pass).
+    HasPass,
+    /// A kernel or a proof has shown that the owner signed it.
+    Owner,
+}
+
+/// What a job's callers last heard, if that matters to their next calls.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Told {
+    Nothing,
+    /// That it is queued, though it may yet be accepted. The next to ask hears so as soon as it is.
+    OnlyQueued,
+    /// To try another gateway. They are kept if they come back.
+    TryElsewhere,
+}
+
+/// What a job's earlier tries have met.
+#[derive(Default)]
+pub(crate) struct Setbacks {
+    /// It has had a proof that came to nothing.
+    pub was_proved: bool,
+    /// A control has stopped it, so its children wait until it has committed.
+    pub was_stopped: bool,
+    /// The pool has dropped it for want of time.
+    pub has_lapsed: bool,
+    pub attempts: u8,
+    /// How often the pool has refused its witness since it was promised.
+    pub refusals: u8,
 }
 
 /// Whether this gateway must see the job through, since its phone may have left.
@@ -227,13 +268,17 @@ pub(crate) struct Waiter<C> {
     pub until: Option<Instant>,
     /// How long it would take to prove the job itself, if it can.
     pub own_proof: Option<Duration>,
-    /// It came while the job [owes "accepted"](Job::owes_accepted), and hears that as soon as it holds.
+    /// It came after [`Told::OnlyQueued`].
     pub is_owed: bool,
 }
 
 impl<C> Waiter<C> {
     pub fn is_sender(&self) -> bool {
         self.sent != Sent::Nothing
+    }
+
+    pub fn has_waited(&self, now: Instant) -> bool {
+        self.until.is_some_and(|at| at <= now + TICK)
     }
 }
 
@@ -245,25 +290,11 @@ pub(crate) struct Job<C> {
     pub promise: Promise,
     /// When the last order about it was made: for its reservation, or to contest a rival's. With its end as of then.
     pub ordered: Option<(Instant, u64)>,
-    /// Its sender heard that it is queued, when only its reservation was missing.
-    pub owes_accepted: bool,
     /// What its children stand on.
     pub ancestry: Ancestry,
-    /// A kernel or a proof has shown that the owner signed it.
-    pub is_owners: bool,
-    /// It came with a sound [`Pass`](tally_api::Pass).
-    pub has_pass: bool,
-    /// Its callers were sent to try another gateway, and are kept if they come back.
-    pub was_doubted: bool,
-    /// It has had a proof that came to nothing.
-    pub was_proved: bool,
-    /// A control has stopped it, so its children wait until it has committed.
-    pub was_stopped: bool,
-    /// The pool has dropped it for want of time.
-    pub has_lapsed: bool,
-    pub attempts: u8,
-    /// How often the pool has refused its witness since it was promised.
-    pub refusals: u8,
+    pub author: Author,
+    pub setbacks: Setbacks,
+    pub told: Told,
     pub waiters: SmallVec<[Waiter<C>; 1]>,
     pub client: Client,
     pub arrived: Instant,
@@ -298,14 +329,9 @@ impl<C> Job<C> {
             stage: Stage::waiting(None, None),
             account: Account::Unknown,
             ancestry: Ancestry::NONE,
-            is_owners: false,
-            has_pass: false,
-            was_doubted: false,
-            was_proved: false,
-            was_stopped: false,
-            has_lapsed: false,
-            attempts: 0,
-            refusals: 0,
+            author: Author::Anyone,
+            setbacks: Setbacks::default(),
+            told: Told::Nothing,
             waiters: SmallVec::new(),
             client,
             arrived,
@@ -313,7 +339,6 @@ impl<C> Job<C> {
             lifted_to: None,
             came_at,
             ordered: None,
-            owes_accepted: false,
             promise: Promise::None,
             patience_ends,
         }
@@ -350,46 +375,50 @@ impl<C> Job<C> {
         matches!(self.stage, Stage::Pooled { .. })
     }
 
+    pub fn is_owners(&self) -> bool {
+        self.author == Author::Owner
+    }
+
+    pub fn turn(&self) -> Option<Turn> {
+        match self.stage {
+            Stage::Pooled { turn, .. } => Some(turn),
+            _ => None,
+        }
+    }
+
     /// As far as the gateway knows, nothing keeps it from a prover.
     pub fn is_being_proved(&self) -> bool {
-        matches!(
-            self.stage,
-            Stage::Pooled {
-                is_held: false,
-                ready_at: None,
-                ..
-            }
-        )
+        matches!(self.turn(), Some(Turn::Asked(_)))
     }
 
     /// It has a proof, or the pool may be making one.
     pub fn has_started(&self) -> bool {
-        !matches!(
-            self.stage,
-            Stage::Waiting { .. } | Stage::Pooled { is_held: true, .. }
-        )
+        !self.is_waiting() && !matches!(self.turn(), Some(Turn::Held))
     }
 
     /// No proof is spent on what may be a stranger's child. Nor is a second one while the ancestors
     /// stand still: it would expire as the first did, and take a slot that they need.
     pub fn must_be_held(&self, parents: Ancestry) -> bool {
-        parents.lineage < Lineage::Owners || (self.was_proved && !parents.is_moving)
+        parents.lineage < Lineage::Owners || (self.setbacks.was_proved && !parents.is_moving)
     }
 
     /// What its children stand on, given what it stands on itself.
     pub fn ancestry_on(&self, parents: Ancestry, is_contested: bool, is_in_time: bool) -> Ancestry {
         let lineage = match self.stage {
-            _ if self.is_sent() && !self.was_stopped => Lineage::Sent,
-            _ if self.is_owners => Lineage::Owners,
+            _ if self.is_sent() && !self.setbacks.was_stopped => Lineage::Sent,
+            _ if self.is_owners() => Lineage::Owners,
             Stage::Waiting { .. } => Lineage::Broken,
             _ => Lineage::Linked,
         };
         // Second proofs keep their early places, so a chain's are made side by side.
-        let is_proved = self.proof().is_some() || (self.was_proved && self.has_started());
+        let is_proved = self.proof().is_some() || (self.setbacks.was_proved && self.has_started());
         Ancestry {
             lineage: lineage.min(parents.lineage),
-            is_moving: parents.is_moving && is_proved && !self.was_stopped,
-            is_sure: parents.is_sure && self.is_owners && self.witness().is_some() && !is_contested,
+            is_moving: parents.is_moving && is_proved && !self.setbacks.was_stopped,
+            is_sure: parents.is_sure
+                && self.is_owners()
+                && self.witness().is_some()
+                && !is_contested,
             is_in_time: parents.is_in_time && is_in_time,
         }
     }
@@ -406,17 +435,16 @@ impl<C> Job<C> {
     }
 
     pub fn ready_at(&self) -> Option<Instant> {
-        match self.stage {
-            Stage::Pooled { ready_at, .. } => ready_at,
+        match self.turn()? {
+            Turn::Quoted { ready_at, .. } => Some(ready_at),
             _ => None,
         }
     }
 
-    pub fn ready_by(&self) -> Option<Instant> {
-        match self.stage {
-            Stage::Pooled { ready_by, .. } => ready_by,
-            _ => None,
-        }
+    /// Whether the pool should have its proof within `most`.
+    pub fn is_proved_within(&self, now: Instant, most: Duration) -> bool {
+        self.wait_for_proof(now) <= most
+            && !matches!(self.turn(), Some(Turn::Quoted { ready_by, .. }) if ready_by > now + most)
     }
 
     pub fn is_unlifted_claim(&self) -> bool {
@@ -424,23 +452,15 @@ impl<C> Job<C> {
     }
 
     /// The pool has only just been asked to prove it, and may yet say that it is far back.
-    /// A job that finds a slot gets no quote.
     pub fn may_be_quoted_soon(&self, now: Instant) -> bool {
-        let is_new =
-            matches!(self.stage, Stage::Pooled { since, .. } if now + TICK < since + ACCEPT_AFTER);
-        is_new && self.is_being_proved()
+        matches!(self.turn(), Some(Turn::Asked(since)) if now + TICK < since + ACCEPT_AFTER)
     }
 
     /// A proof that is overdue is expected to be so for as long again.
     pub fn wait_for_proof(&self, now: Instant) -> Duration {
-        let due = match self.stage {
-            Stage::Pooled {
-                is_held: false,
-                since,
-                ready_at,
-                ..
-            } => ready_at.unwrap_or(since + PROOF),
-            _ => now,
+        let due = match self.turn() {
+            Some(Turn::Asked(since)) => since + PROOF,
+            _ => self.ready_at().unwrap_or(now),
         };
         (due.max(now) - due.min(now)).max(PROOF)
     }
@@ -536,7 +556,7 @@ impl<C> Job<C> {
             (Source::SealedWitness(ours), Source::SealedWitness(theirs)) => {
                 match (&ours.sealed, ours.anchor_height) == (&theirs.sealed, theirs.anchor_height) {
                     true => Some(Sent::TheSource),
-                    false => self.is_owners.then_some(Sent::AnotherWitness),
+                    false => self.is_owners().then_some(Sent::AnotherWitness),
                 }
             }
             (Source::Proof(at, ours), Source::Proof(their_at, theirs)) => {
@@ -549,7 +569,7 @@ impl<C> Job<C> {
     /// Whether this job's refusal is true of a call that `sent` this. A lasting one judges the witness or the
     /// proof. One that passes is about the intent, once that is known to be no stranger's copy.
     pub fn shares_refusal(&self, sent: Sent, refusal: &Refusal) -> bool {
-        sent == Sent::TheSource || (self.is_owners && refusal.cause().is_temporary())
+        sent == Sent::TheSource || (self.is_owners() && refusal.cause().is_temporary())
     }
 }
 

@@ -104,7 +104,7 @@ impl<C: Caller> Jobs<C> {
         self.junk.next_purge = Some(out.now + PURGE_PAUSE_PER_JOB * ids.len() as u32);
         for id in ids {
             let job = &self.table[id];
-            if job.is_owners || job.is_promised() || !offends(job.client) {
+            if job.is_owners() || job.is_promised() || !offends(job.client) {
                 continue;
             }
             // Whoever else has sent the same job answers for it from now on.

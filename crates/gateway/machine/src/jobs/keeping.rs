@@ -16,7 +16,7 @@ use tally_protocol::{Intent, Order, Reservation, Reserve, Run};
 
 use super::{
     Ending, JobId, Jobs,
-    job::{Job, Promise, SealedWitness, Source},
+    job::{Author, Job, Promise, SealedWitness, Source},
     pool_id,
     rules::{less_margin, time_for_pool},
 };
@@ -170,7 +170,7 @@ impl<C: Caller> Jobs<C> {
                 continue;
             }
             let copies = self.table.at(&slot).filter(|(_, job)| {
-                job.intent.id() == it.intent && job.is_owners && job.witness().is_some()
+                job.intent.id() == it.intent && job.is_owners() && job.witness().is_some()
             });
             match (copies.max_by_key(|(_, job)| job.is_promised())).map(|(id, _)| id) {
                 Some(id) => {
@@ -410,7 +410,7 @@ impl<C: Caller> Jobs<C> {
             own_proof_ms: 0,
         }));
         Some(Job {
-            is_owners: true,
+            author: Author::Owner,
             ..Job::new(
                 Placed::from(intent.ok()?),
                 source,
@@ -422,7 +422,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     pub(super) fn take_up(&mut self, out: &mut Outbox<C>, job: Job<C>) {
-        let is_known = |it: &Job<C>| it.is_owners && it.covers(&job).is_some();
+        let is_known = |it: &Job<C>| it.is_owners() && it.covers(&job).is_some();
         if !self.table.at(&job.slot()).any(|it| is_known(it.1)) {
             self.totals.taken += 1;
             self.totals.taken_up += 1;

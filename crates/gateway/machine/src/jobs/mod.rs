@@ -285,7 +285,7 @@ impl<C: Caller> Jobs<C> {
         if let Ending::Refuse(refusal) = ending
             && refusal.cause().is_control()
         {
-            self.table[id].was_stopped = true;
+            self.table[id].setbacks.was_stopped = true;
             for waiter in std::mem::take(&mut self.table[id].waiters) {
                 refuse(chain, out, waiter.asker, refusal.clone());
             }
@@ -301,7 +301,7 @@ impl<C: Caller> Jobs<C> {
         let is_late = job.intent.deadline <= chain.tip().clock_ms || job.patience_ends <= out.now;
         // A caller that left no time for a calm commit has shown nothing about commits.
         let had_time = out.now >= job.arrived + PROOF + COMMIT_MARGIN;
-        if is_late && had_time && job.is_owners && job.witness().is_some() && job.has_started() {
+        if is_late && had_time && job.is_owners() && job.witness().is_some() && job.has_started() {
             let proved = job.proof().map_or(out.now, |proof| proof.came);
             self.margin.came_too_late(out.now, proved);
         }

@@ -13,7 +13,7 @@ use tally_timing::RETRY_PAUSE;
 
 use super::{
     Blocks, JobId, Jobs,
-    job::{Account, Job, Lineage, Promise, Waiter, lasts_until},
+    job::{Account, Job, Lineage, Promise, Told, Waiter, lasts_until},
     look_up, refuse,
     rivals::is_held_back,
 };
@@ -41,6 +41,18 @@ pub enum Obstacle {
     NotStored,
 }
 
+/// What can be said of a job that has not ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// Nothing, so its sender waits on. It is unchecked, or only held up on its way, and another gateway may do better.
+    Unclear,
+    /// It must wait, with no promise. Silence would have its sender copy it to gateways that can do no more.
+    Queued,
+    /// It lacks only its reservation.
+    Reservable,
+    Accepted,
+}
+
 impl<C: Caller> Jobs<C> {
     pub(super) fn obstacle(&self, chain: &ChainView, now: Instant) -> Option<Obstacle> {
         let obstacles = [
@@ -65,77 +77,55 @@ impl<C: Caller> Jobs<C> {
 
     /// Answers the callers who are not to wait for the receipt, as far as they can be.
     pub(super) fn accept(&mut self, chain: &ChainView, out: &mut Outbox<C>, id: JobId) {
-        let (now, Some(job)) = (out.now, self.table.get(id)) else {
+        let (now, blocks, Some(job)) = (out.now, self.blocks, self.table.get(id)) else {
             return;
         };
-        let is_held_back = is_held_back(chain, job);
-        let is_far_back = is_held_back || job.ready_at() > Some(now + ACCEPT_AFTER);
-        let wait = job.wait_for_proof(now);
-        // A sender that hears nothing tries a second gateway by itself.
-        let may_be_cut_off = self.blocks == Blocks::MaybeCutOff;
-        let has_waited = |it: &Waiter<C>| it.until.is_some_and(|at| at <= now + TICK);
+        let is_far_back = is_held_back(chain, job) || job.ready_at() > Some(now + ACCEPT_AFTER);
         let is_due = |it: &Waiter<C>| match it.is_sender() {
-            true => !may_be_cut_off && (has_waited(it) || (is_far_back && it.until.is_some())),
-            false => has_waited(it) || it.is_owed,
+            // One that hears nothing tries a second gateway by itself.
+            true if blocks == Blocks::MaybeCutOff => false,
+            true => it.has_waited(now) || (is_far_back && it.until.is_some()),
+            false => it.has_waited(now) || it.is_owed,
         };
-        // The answer carries the tip, which is old when this gateway has just woken from a pause.
         let is_wanted = job.waiters.iter().any(is_due) || job.promise == Promise::Inherited;
+        // The answer carries the tip, which is old when this gateway has just woken from a pause.
         if !is_wanted || !chain.is_newest_known(now) {
             return;
         }
+        let (standing, wait) = (self.standing(chain, now, id), job.wait_for_proof(now));
         // With no row it may have committed unseen. In an outage its sender still hears that it is queued.
-        let is_undecided = job.account == Account::Extended || chain.is_undecided(&job.intent);
+        let rows_are_late = out.watches.are_late(now);
         let is_open =
-            is_undecided || (job.account == Account::Awaited && out.watches.are_late(now));
-        // The kernel's checks come first, so that a phone which leaves misses no refusal.
-        let is_owners = job.ancestry.lineage >= Lineage::Owners && is_open;
-        let is_checked =
-            is_owners && is_undecided && job.ancestry.is_sure && !self.is_contested(chain, job);
-        let is_wait_known = job.is_promised() || !job.may_be_quoted_soon(now);
-        let is_in_time =
-            is_wait_known && job.ancestry.is_in_time && self.is_in_time(chain, now, id);
-        let is_reserved = is_reserved(chain, now, job);
-        // A claim may have to yield to a payment, so it is reserved only with one that is built on it.
-        let is_lone_claim = job.intent.is_claim && !is_reserved;
-        // The kernel does not check the era that an approval names.
-        let has_known_era =
-            job.intent.newest_era <= Some(self.keyring.era_of(chain.tip().next_position()));
-        let is_sure = is_checked && is_in_time && has_known_era && !is_lone_claim;
-        let obstacle = self.obstacle(chain, now);
-        let is_accepted = is_sure && is_reserved && obstacle != Some(Obstacle::NoBlocks);
-        let may_ask =
-            is_sure && !is_reserved && obstacle.is_none() && self.may_reserve(chain, now, id);
-
-        // Silence would have its sender copy it to gateways that can do no more. But one that is only held up
-        // on its way has no wait to tell of, and another gateway may do better.
-        let is_queued = job.ready_at().is_some();
-        let is_refused = is_checked && !may_ask && obstacle != Some(Obstacle::NoBlocks);
-        let has_lost = is_open && self.has_reserved_rival(chain, job);
-        let must_stay = !is_accepted
-            && ((is_queued && (is_refused || has_lost || (is_owners && is_lone_claim)))
-                || is_held_back
-                || (is_checked && obstacle == Some(Obstacle::LogQueue))
-                || (is_owners && self.blocks == Blocks::Outage)
-                || self.pool_reach == PoolReach::LostByAll);
+            is_undecided(chain, job) || (job.account == Account::Awaited && rows_are_late);
+        let is_stalled = self.pool_reach == PoolReach::LostByAll
+            || (blocks == Blocks::Outage && job.ancestry.lineage >= Lineage::Owners);
+        let may_yet_be_accepted = self.is_fit(chain, now, id);
         // The receipt of one that is in a batch comes before any grant would.
-        if may_ask && !job.is_sent() {
+        if standing == Standing::Reservable && !job.is_sent() {
             self.reserve(chain, now, id);
         }
-        // Behind a slow link of its own, a second call would only delay the receipt.
-        let answers_meanwhile = may_ask && !out.watches.are_late(now);
         let job = &mut self.table[id];
         for waiter in std::mem::take(&mut job.waiters) {
             let proves_sooner = waiter.own_proof.is_some_and(|own| own < wait);
-            let stays = must_stay || proves_sooner || (answers_meanwhile && has_waited(&waiter));
+            let must_stay = match standing {
+                Standing::Unclear => is_stalled,
+                Standing::Queued => true,
+                // Behind a slow link of its own, a second call would only delay the receipt.
+                Standing::Reservable => is_stalled || (waiter.has_waited(now) && !rows_are_late),
+                Standing::Accepted => false,
+            };
             if !is_due(&waiter) {
                 job.waiters.push(waiter);
-            } else if waiter.is_sender() && is_open && stays {
-                job.owes_accepted = is_sure && !proves_sooner;
+            } else if waiter.is_sender() && is_open && (must_stay || proves_sooner) {
+                job.told = match may_yet_be_accepted && !proves_sooner {
+                    true => Told::OnlyQueued,
+                    false => Told::Nothing,
+                };
                 refuse(chain, out, waiter.asker, still_queued(wait));
-            } else if is_accepted {
-                job.owes_accepted = false;
+            } else if standing == Standing::Accepted {
+                job.told = Told::Nothing;
                 tell_accepted(chain, out, job, waiter.asker);
-            } else if !waiter.is_sender() && has_waited(&waiter) {
+            } else if !waiter.is_sender() && waiter.has_waited(now) {
                 look_up(chain, out, waiter.asker, &job.intent);
             } else {
                 job.waiters.push(waiter);
@@ -143,12 +133,52 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
+    fn standing(&self, chain: &ChainView, now: Instant, id: JobId) -> Standing {
+        let (job, obstacle) = (&self.table[id], self.obstacle(chain, now));
+        let unpromised = match job.ready_at().is_some() || obstacle == Some(Obstacle::LogQueue) {
+            true => Standing::Queued,
+            false => Standing::Unclear,
+        };
+        if is_held_back(chain, job) {
+            return Standing::Queued;
+        }
+        if self.has_reserved_rival(chain, job) {
+            return unpromised;
+        }
+        // The kernel's checks come first, so that a phone which leaves misses no refusal.
+        if job.ancestry.lineage < Lineage::Owners {
+            return Standing::Unclear;
+        }
+        if is_lone_claim(chain, now, job) {
+            return unpromised;
+        }
+        if !is_undecided(chain, job) || !job.ancestry.is_sure || self.is_contested(chain, job) {
+            return Standing::Unclear;
+        }
+        match obstacle {
+            Some(Obstacle::NoBlocks) => Standing::Unclear,
+            _ if !self.is_fit(chain, now, id) => unpromised,
+            _ if is_reserved(chain, now, job) => Standing::Accepted,
+            None if self.may_reserve(chain, now, id) => Standing::Reservable,
+            _ => unpromised,
+        }
+    }
+
+    /// Whether it should commit if it keeps its nonce. The kernel does not check the era that an approval names.
+    fn is_fit(&self, chain: &ChainView, now: Instant, id: JobId) -> bool {
+        let job = &self.table[id];
+        (job.is_promised() || !job.may_be_quoted_soon(now))
+            && job.ancestry.is_in_time
+            && self.is_in_time(chain, now, id)
+            && job.intent.newest_era <= Some(self.keyring.era_of(chain.tip().next_position()))
+            && !is_lone_claim(chain, now, job)
+    }
+
     /// Whether its own proof and its ancestors' should come well within its time.
     pub(super) fn is_in_time(&self, chain: &ChainView, now: Instant, id: JobId) -> bool {
         let job = &self.table[id];
         let most = longest_promise((job.time_left(chain, now)).saturating_sub(self.margin.extra()));
-        let fits =
-            |it: &Job<C>| it.wait_for_proof(now) <= most && it.ready_by() <= Some(now + most);
+        let fits = |it: &Job<C>| it.is_proved_within(now, most);
         match job.account {
             Account::Extended => fits(job),
             // The pool takes only a few along. Any below those were judged for the last of them.
@@ -161,7 +191,7 @@ impl<C: Caller> Jobs<C> {
         std::iter::successors(Some(id), |id| {
             let parents = self.table.parents(&self.table[*id].intent);
             let with_witness = parents.filter(|(_, it)| it.witness().is_some());
-            let best = with_witness.max_by_key(|(_, it)| it.is_owners);
+            let best = with_witness.max_by_key(|(_, it)| it.is_owners());
             best.map(|(id, _)| id)
         })
     }
@@ -182,7 +212,7 @@ impl<C: Caller> Jobs<C> {
     fn reserve(&mut self, chain: &ChainView, now: Instant, id: JobId) {
         let line = self.line(id).filter(|it| {
             let job = &self.table[*it];
-            job.is_owners && !is_reserved(chain, now, job)
+            job.is_owners() && !is_reserved(chain, now, job)
         });
         for id in Vec::from_iter(line).into_iter().rev() {
             let job = &mut self.table[id];
@@ -216,6 +246,15 @@ impl<C: Caller> Jobs<C> {
             (self.short_waits).extend(ends.map(|at| std::cmp::Reverse((at, id))));
         }
     }
+}
+
+fn is_undecided<C>(chain: &ChainView, job: &Job<C>) -> bool {
+    job.account == Account::Extended || chain.is_undecided(&job.intent)
+}
+
+/// A claim may have to yield to a payment, so it is reserved only with one that is built on it.
+fn is_lone_claim<C>(chain: &ChainView, now: Instant, job: &Job<C>) -> bool {
+    job.intent.is_claim && !is_reserved(chain, now, job)
 }
 
 /// For as long as its callers want it, or all but a moment.

@@ -7,7 +7,13 @@ use std::{
 
 use tally_api::{Cause, Refusal};
 
-use super::{Ending, JobId, Jobs, admission::Load, job::Job, rivals::is_held_back, rules::spoiled};
+use super::{
+    Ending, JobId, Jobs,
+    admission::Load,
+    job::{Job, Told},
+    rivals::is_held_back,
+    rules::spoiled,
+};
 use crate::{
     Caller,
     chain::ChainView,
@@ -98,7 +104,7 @@ impl<C: Caller> Jobs<C> {
             return self.end(chain, out, id, Ending::Decided);
         }
         // Nothing else shows that time alone has changed its chances.
-        let is_unsure = job.is_owners
+        let is_unsure = job.is_owners()
             && (!job.ancestry.is_sure
                 || job.ancestry.is_in_time != self.is_in_time(chain, now, id));
         if waits
@@ -110,11 +116,11 @@ impl<C: Caller> Jobs<C> {
         }
         let job = &mut self.table[id];
         // A sender that hears nothing tries a second gateway by itself. The others are told to, once.
-        if self.blocks == Blocks::MaybeCutOff && !job.was_doubted {
+        if self.blocks == Blocks::MaybeCutOff && job.told != Told::TryElsewhere {
             for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender()) {
                 let why = "this gateway reaches no majority of the replicas";
                 out.refuse_now(waiter.asker.caller, Refusal::new(Cause::Unavailable, why));
-                job.was_doubted = true;
+                job.told = Told::TryElsewhere;
             }
         }
         self.accept(chain, out, id);
@@ -124,7 +130,7 @@ impl<C: Caller> Jobs<C> {
 
 /// Nothing is expected of it before `time`. The pool keeps to its deadline and patience by itself.
 fn is_queued_past<C>(job: &Job<C>, time: Instant) -> bool {
-    job.is_owners
+    job.is_owners()
         && job.ready_at() > Some(time)
         && job.waiters.iter().all(|waiter| waiter.until > Some(time))
 }

@@ -27,7 +27,7 @@ impl<C: Caller> Jobs<C> {
     pub(super) fn is_contested(&self, chain: &ChainView, job: &Job<C>) -> bool {
         let may_win = |it: &Job<C>| {
             it.intent.id() != job.intent.id()
-                && (it.is_owners || !it.is_waiting())
+                && (it.is_owners() || !it.is_waiting())
                 && (!it.may_yield() || it.intent.may_pass_reservation())
                 && !is_held_back(chain, it)
         };
@@ -49,15 +49,15 @@ impl<C: Caller> Jobs<C> {
         let (now, job) = (out.now, &mut self.table[id]);
         let is_later = reserved_rival(chain, job).is_some_and(|it| job.came_after(it));
         let contests = is_later && !chain.accounts.is_contested(&job.slot().0);
-        if contests && job.is_owners && job.orders_now(chain, now) {
+        if contests && job.is_owners() && job.orders_now(chain, now) {
             let account = job.intent.account();
             self.orders.push(LedgerOrder::Contest { account });
         }
-        let needs_check = contests && !job.is_owners;
+        let needs_check = contests && !job.is_owners();
         match job.stage {
             Stage::Waiting { .. } if needs_check => self.start(chain, out, id, true)?,
             // The pool would give it the reserved job's turn.
-            Stage::Pooled { is_held, .. } if !(is_held && needs_check) => {
+            Stage::Pooled { .. } if job.has_started() || !needs_check => {
                 self.start_again(out, id, None);
                 return Ok(());
             }

@@ -12,7 +12,7 @@ use tally_timing::PROOF;
 
 use super::{
     Ending, JobId, Jobs,
-    job::{Account, Ancestry, Job, Lineage, Order, Proof, Source, Stage, Vetting},
+    job::{Account, Ancestry, Job, Lineage, Order, Proof, Source, Stage, Turn, Vetting},
     outcome_of, pool_id,
     rivals::{has_seen_its_reference, is_held_back, predates_reservation, reserved_parent},
     suspects::{refusal_for, sure_rejection},
@@ -153,10 +153,10 @@ impl<C: Caller> Jobs<C> {
         let job = &mut self.table[id];
         match &mut job.stage {
             Stage::Waiting { .. } => self.start(chain, out, id, must_be_held)?,
-            Stage::Pooled { is_held, since, .. } if *is_held && !must_be_held => {
+            Stage::Pooled { turn, .. } if matches!(turn, Turn::Held) && !must_be_held => {
                 out.commands.push(Command::Release(pool_id(id)));
-                (*is_held, *since) = (false, out.now);
-                self.proving += usize::from(job.is_being_proved());
+                *turn = Turn::Asked(out.now);
+                self.proving += 1;
             }
             Stage::Verified { order, .. } if *order == Order::Queued && parents < Lineage::Sent => {
                 *order = Order::NotYet;
@@ -185,7 +185,7 @@ impl<C: Caller> Jobs<C> {
             }
         }
         self.set_ancestry(chain, out.now, id, ancestry);
-        if parents == Lineage::Owners && self.table[id].is_owners {
+        if parents == Lineage::Owners && self.table[id].is_owners() {
             self.lift_parents(out, id);
         }
         if self.table[id].is_pooled() || self.table[id].is_promised() {
@@ -257,7 +257,7 @@ impl<C: Caller> Jobs<C> {
             return Err(Ending::Refuse(refusal));
         }
         let time_left = time_for_pool(chain, now, job, self.margin.extra());
-        let would_lapse = job.has_lapsed && time_left < PROOF + COMMIT_MARGIN;
+        let would_lapse = job.setbacks.has_lapsed && time_left < PROOF + COMMIT_MARGIN;
         // Its reviews bring it back.
         if would_lapse || self.suspects.must_wait(now, &job.intent) {
             return Ok(());
@@ -312,11 +312,12 @@ impl<C: Caller> Jobs<C> {
             is_void: job.intent.is_void,
         }));
         job.stage = Stage::Pooled {
-            is_held,
+            turn: if is_held {
+                Turn::Held
+            } else {
+                Turn::Asked(now)
+            },
             is_check_asked: is_held,
-            since: now,
-            ready_at: None,
-            ready_by: None,
         };
         if job.is_promised() {
             self.tell_of_promise(chain, out, id);
@@ -328,8 +329,8 @@ impl<C: Caller> Jobs<C> {
 
     pub(super) fn have_checked(&mut self, out: &mut Outbox<C>, id: JobId) {
         let job = &mut self.table[id];
-        if let Stage::Pooled { is_check_asked, .. } = &mut job.stage
-            && !job.is_owners
+        if !job.is_owners()
+            && let Stage::Pooled { is_check_asked, .. } = &mut job.stage
             && !std::mem::replace(is_check_asked, true)
         {
             out.commands.push(Command::Check(pool_id(id)));
@@ -346,11 +347,11 @@ impl<C: Caller> Jobs<C> {
     ) -> Result<(), Ending> {
         let job = &mut self.table[id];
         let has_failed = refusal.cause() != Cause::StaleReference;
-        job.attempts = job.attempts.saturating_add(has_failed.into());
+        job.setbacks.attempts = job.setbacks.attempts.saturating_add(has_failed.into());
         if job.witness().is_none() {
             return Err(Ending::Refuse(refusal));
         }
-        if job.attempts >= ATTEMPTS {
+        if job.setbacks.attempts >= ATTEMPTS {
             let why = format!("the pool gave no usable proof: {refusal}");
             return Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why)));
         }
@@ -367,7 +368,7 @@ impl<C: Caller> Jobs<C> {
         not_before: Option<Instant>,
     ) {
         let mut job = self.remove(out, id).expect("it was just read");
-        job.was_proved |= job.proof().is_some();
+        job.setbacks.was_proved |= job.proof().is_some();
         job.stage = Stage::waiting(None, not_before);
         job.ancestry.lineage = job.ancestry.lineage.min(Lineage::Owners);
         job.ancestry.is_moving = false;
@@ -444,7 +445,7 @@ pub(super) fn time_for_pool<C>(
     margin: Duration,
 ) -> Duration {
     let left = job.time_left(chain, now);
-    match job.has_lapsed {
+    match job.setbacks.has_lapsed {
         true => left.saturating_sub(margin),
         false => less_margin(left, margin),
     }

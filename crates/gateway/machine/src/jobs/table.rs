@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use smart_default::SmartDefault;
 use tally_protocol::IntentId;
 
-use super::job::{Allowance, Job, Order};
+use super::job::{Allowance, Author, Job, Order};
 use crate::{
     Client,
     accounts::AccountKey,
@@ -168,7 +168,7 @@ impl<C> Table<C> {
         );
         match job.charged {
             Some(Allowance::Waiting) => !waiting.is_over(&job.client.holder()),
-            None if !job.is_owners && !waiting.has_room(&job.client.holder(), job.bytes) => false,
+            None if !job.is_owners() && !waiting.has_room(&job.client.holder(), job.bytes) => false,
             _ => {
                 self.charge(id, Some(Allowance::Waiting));
                 true
@@ -178,27 +178,30 @@ impl<C> Table<C> {
 
     /// The job is in `Stage::Waiting`, and is charged when it is first looked at.
     pub fn insert(&mut self, job: Job<C>) -> JobId {
-        let (slot, is_owners) = (job.slot(), job.is_owners);
-        let id = self.jobs.insert(Job {
-            is_owners: false,
-            ..job
-        });
+        let (slot, is_owners) = (job.slot(), job.is_owners());
+        let id = self.jobs.insert(job);
         self.slots.entry(slot).or_default().push(id);
         if is_owners {
-            self.set_owners(id);
+            self.count_as_owners(id);
         }
         id
     }
 
     /// False if that was known.
     pub fn set_owners(&mut self, id: JobId) -> bool {
-        let job = &mut self.jobs[id];
-        let is_news = !std::mem::replace(&mut job.is_owners, true);
-        if is_news && job.witness().is_some() {
+        let is_news = std::mem::replace(&mut self.jobs[id].author, Author::Owner) != Author::Owner;
+        if is_news {
+            self.count_as_owners(id);
+        }
+        is_news
+    }
+
+    fn count_as_owners(&mut self, id: JobId) {
+        let job = &self.jobs[id];
+        if job.witness().is_some() {
             self.owners.take(job.slot().0, job.bytes);
         }
-        self.owned += usize::from(is_news);
-        is_news
+        self.owned += 1;
     }
 
     pub fn set_sent(&mut self, id: JobId, now: Instant) {
@@ -224,8 +227,8 @@ impl<C> Table<C> {
                 rivals.remove();
             }
         }
-        self.owned -= usize::from(job.is_owners);
-        if job.is_owners && job.witness().is_some() {
+        self.owned -= usize::from(job.is_owners());
+        if job.is_owners() && job.witness().is_some() {
             self.owners.give_back(job.slot().0, job.bytes);
         }
         Some(job)
