@@ -207,6 +207,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A replica decides what it sends](replica-paces.md)
 - [Reservations: the ledger's half](reservations-in-the-ledger.md)
 - [Who measures an outage](vouching.md)
+- [Whose cancel may end an accepted payment](whose-cancel.md)
 - [Judging a block while it is open](open-blocks.md)
 
 ## State and storage

@@ -6,6 +6,6 @@
 
 **Fix.** The wallet says in `is_cancel` whether its user asked (the withdrawal of a request does not count: elm-3), and the gateway holds back the rest. For a wallet that does not say, it holds back what has over half an hour to live.
 
-**What is left.** A cancel of any key passes, even if the accepted payment is for another. A wallet of 0.6.0 that races its own failed attempt with no void, as for a key that was kept local, looks like a change of keys.
+**That fix broke released wallets.** Their cancel looks like their void, so it was held back too, and they heard `too_late`. [The filter of keys](../whose-cancel.md) mends that.
 
-**Test.** `a_void_that_nobody_asked_for_waits_for_an_accepted_payment`. The oracle excuses a void only if its device's user has cancelled something, and `tally-sim --rivals` sends such voids.
+**Test.** `a_void_waits_for_an_accepted_payment_unless_it_may_be_that_ones_cancel`. The oracle excuses a void only if its device's user has cancelled something, and `tally-sim --rivals` sends such voids.

@@ -9,4 +9,4 @@ These are the cases `withdraws-a-request` and `cancels-another` of [devices.py](
 
 **Fix.** A withdrawal now waits like any other rival, and its case is paid.
 
-**What is left.** The cancel of another key still ends the payment. The device cannot tell which key the reserved transaction pays, so the manual now says whose cancel can end one.
+The cancel of another key waits too, since a reservation now has [a filter of its keys](../whose-cancel.md).
