@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::{NetworkSpec, Operator, listed_name};
-use tally_node::{Peer, ProverConfig, Role};
+use tally_node::{Peer, ProveMode, ProverConfig, Role};
 use tally_page::views::parse_account;
 use tally_protocol::{AccountId, Grant, PublicKey};
 
@@ -167,7 +167,10 @@ async fn issue(folder: &OperatorFolder, kind: Kind) -> Result<()> {
             node,
             Some(ProverConfig {
                 slots,
-                mode: Default::default(),
+                mode: match operator.genesis().parameters().allow_timer_proofs {
+                    true => ProveMode::Hold,
+                    false => ProveMode::Burn,
+                },
             }),
         ),
         Kind::Gateway(node) => (Role::Gateway, node, None),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tally_cluster::{LocalCluster, Operator, Shape};
+use tally_cluster::{Layout, LocalCluster, Operator, Place, Shape};
 use tally_node::{ClientFile, Peer, Role, SecretName, files};
 use tally_scaler::{LocalPool, LocalPoolSpec};
 use tokio::net::TcpListener;
@@ -19,6 +19,8 @@ use crate::{init::NetworkArgs, process};
 /// Every node of the pool runs from this one folder.
 const POOL: Peer = Peer::prover(0);
 const PAGE_PORT: &str = "page-port";
+const HOST: &str = "host";
+const PIDS: &str = "pids";
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
 /// In the alarm of a replica that waits for that command.
 const RESUME: &str = "tally backup resume";
@@ -39,7 +41,11 @@ pub struct Args {
     /// From ordering a prover to its first job.
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     join_delay: u32,
-    /// Open the gateways to other machines, which reach this one by this name or address.
+    /// For a new network that may grow onto other machines: the name or address by which they reach
+    /// this one. Its ports count up from 7400 [default: free ports on loopback]
+    #[arg(long, conflicts_with = "public_host")]
+    host: Option<String>,
+    /// Open only the gateways to other machines, which reach this one by this name or address.
     #[arg(long, value_name = "HOST")]
     public_host: Option<String>,
     /// Where to serve the live page [default: its last port on loopback, or else a free one]
@@ -60,7 +66,8 @@ pub async fn run(args: Args) -> Result<()> {
     let _lock = lock(&args.dir)?;
     let named_page = args.page.map(tally_node::bind).transpose()?;
     let mut cluster = open_or_create(&args)?;
-    for node in cluster.leave_out_nodes_elsewhere().await {
+    let home = Home::of(&args.dir);
+    for node in cluster.leave_out_nodes_elsewhere(|it| home.has(it)).await {
         println!("{node} runs elsewhere, so this command does not start it.");
     }
     cluster.operator().renew_expiring()?;
@@ -85,16 +92,30 @@ pub async fn run(args: Args) -> Result<()> {
         print_guide(&cluster, &args.dir, page.local_addr()?);
         tokio::select! {
             served = tally_page::serve(page, cluster.operator().clone()) => served,
-            kept = keep_running(&cluster, &pool) => kept,
+            kept = keep_running(&cluster, &pool, &home) => kept,
         }
     };
     if let Some(ended) = shutdown.run_until_cancelled(serve).await {
         return ended;
     }
     println!("Stopping.");
+    _ = note_pids(&args.dir, &[]);
     // The gateways need provers to finish the payments that they have accepted.
     let (cluster_stopped, pool_stopped) = (cluster.stop_all().await, pool.stop().await);
     cluster_stopped.and(pool_stopped)
+}
+
+/// The host whose nodes this command runs. A folder that another command made names none.
+struct Home(Option<String>);
+
+impl Home {
+    fn of(dir: &Path) -> Self {
+        Self(files::read_text(&dir.join(HOST)).ok())
+    }
+
+    fn has(&self, place: &Place) -> bool {
+        (self.0.as_ref()).map_or(place.is_loopback(), |host| *host == place.host)
+    }
 }
 
 /// Giving up lost blocks cannot be undone, so it waits for the operator to order that.
@@ -167,9 +188,9 @@ fn open_or_create(args: &Args) -> Result<LocalCluster> {
     let program = std::env::current_exe()?;
     if args.dir.join(ClientFile::FILE_NAME).exists() {
         let places = Operator::open(&args.dir)?.layout().0.clone();
-        let local = places.iter().all(|place| place.is_loopback());
+        let home = Home::of(&args.dir);
         ensure!(
-            local,
+            places.iter().any(|place| home.has(place)),
             "the network in {} is for other machines",
             args.dir.display()
         );
@@ -186,7 +207,18 @@ fn open_or_create(args: &Args) -> Result<LocalCluster> {
             scaler: true,
             ..Shape::default()
         };
-        let created = LocalCluster::create(&program, &args.dir, shape, args.network.spec()?)?;
+        let spec = args.network.spec()?;
+        let created = match &args.host {
+            Some(host) => {
+                let nodes = shape.peers().map(|it| (it.role, &**host));
+                let layout = Layout::on_hosts(nodes, Layout::DEFAULT_FIRST_PORT)?;
+                tally_cluster::init(&args.dir, layout, spec)?;
+                LocalCluster::open(&program, &args.dir)?
+            }
+            None => LocalCluster::create(&program, &args.dir, shape, spec)?,
+        };
+        let home = &created.operator().layout().place(POOL)?.host;
+        files::write_public(&args.dir.join(HOST), home)?;
         // The scaler runs the provers, so they are not among the nodes that we start and watch.
         created.operator().clone().forget(POOL)?;
         // `created` holds the ports until this does.
@@ -229,12 +261,27 @@ async fn start_pool(args: &Args, cluster: &LocalCluster) -> Result<LocalPool> {
 }
 
 /// Starts any node again that ends, so that a reader can kill one and watch the network recover.
-async fn keep_running(cluster: &LocalCluster, pool: &LocalPool) -> Result<()> {
-    let mut restarted = HashMap::<Peer, Instant>::new();
+/// One that has been moved or revoked stays stopped.
+async fn keep_running(cluster: &LocalCluster, pool: &LocalPool, home: &Home) -> Result<()> {
+    let (mut restarted, mut kept) = (HashMap::<Peer, Instant>::new(), cluster.nodes());
+    let mut noted = Vec::new();
     loop {
+        let pids = cluster.pids();
+        if pids != noted && note_pids(cluster.dir(), &pids).is_ok() {
+            noted = pids;
+        }
         tokio::time::sleep(WATCH_PERIOD).await;
-        let ended = cluster.nodes().into_iter();
-        let ended = ended.filter(|&node| cluster.pid(node).is_none());
+        let has_left = |node| {
+            let now = Operator::open(cluster.dir());
+            now.is_ok_and(|now| !now.layout().place(node).is_ok_and(|it| home.has(it)))
+        };
+        for node in kept.extract_if(.., |it| cluster.pid(*it).is_none() && has_left(*it)) {
+            println!("{node} has left this machine, so this command no longer runs it.");
+        }
+        let ended = kept
+            .iter()
+            .copied()
+            .filter(|&node| cluster.pid(node).is_none());
         for node in ended.chain(pool.failure().map(|_| POOL)) {
             if (restarted.get(&node)).is_some_and(|at| at.elapsed() < RESTART_GAP) {
                 continue;
@@ -261,6 +308,21 @@ async fn keep_running(cluster: &LocalCluster, pool: &LocalPool) -> Result<()> {
             }
         }
     }
+}
+
+/// A file for each running node, so that it can be stopped by name.
+fn note_pids(dir: &Path, pids: &[(Peer, u32)]) -> Result<()> {
+    let folder = dir.join(PIDS);
+    std::fs::create_dir_all(&folder)?;
+    for (node, pid) in pids {
+        files::write_public(&folder.join(node.to_string()), format!("{pid}\n"))?;
+    }
+    for file in std::fs::read_dir(folder)?.flatten() {
+        if !pids.iter().any(|it| file.file_name() == *it.0.to_string()) {
+            std::fs::remove_file(file.path())?;
+        }
+    }
+    Ok(())
 }
 
 fn pool_log(cluster: &LocalCluster) -> PathBuf {

@@ -269,6 +269,41 @@ async fn five_replicas_run_from_the_folders_that_init_makes_for_their_hosts() {
 }
 
 #[tokio::test]
+async fn up_lets_go_of_a_replica_that_moves_and_starts_again_without_it() {
+    let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
+    let (dir, moved) = (scratch.path(), Peer::replica(1));
+    let [a, b] = [(); 2].map(|()| rand::random_range(1..=254));
+    let [here, there] = [1, 2].map(|it| format!("127.{a}.{b}.{it}"));
+    let up = Up::start_with(dir, &["--host", &here]).await;
+    let settle = async || {
+        run(["status", "--wait", "120", "--dir", text(dir)])
+            .await
+            .success()
+    };
+    settle().await;
+    let pid_file = dir.join("pids/replica-1");
+    let pid = eventually("it has a pid", async || fs::read_to_string(&pid_file).ok()).await;
+    let order = ["replicas", "move", "--dir", text(dir), "replica-1", &there];
+    run(order).await.success();
+    shell(&format!("kill {pid}")).await;
+    eventually("it has stopped", async || {
+        (!pid_file.exists()).then_some(())
+    })
+    .await;
+
+    // Its folder opens in one process only, so this fails if `tally up` has started it again.
+    let elsewhere = LocalCluster::open(TALLY.as_ref(), dir).unwrap();
+    elsewhere.start(moved).unwrap();
+    elsewhere.wait_ready(&[moved]).await.unwrap();
+    settle().await;
+    up.ctrl_c().await;
+    let up = Up::start(dir).await;
+    settle().await;
+    assert!(elsewhere.pid(moved).is_some() && !pid_file.exists());
+    up.ctrl_c().await;
+}
+
+#[tokio::test]
 async fn up_says_how_to_go_on_after_a_restore_and_waits_for_that() {
     let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
     let (dir, store) = (scratch.path().join("net"), scratch.path().join("backups"));

@@ -418,14 +418,14 @@ impl Operator {
             let gateways = newest
                 .layout()
                 .of(Role::Gateway)
-                .map(|it| it.on_host(&host));
+                .map(|it| it.on_host(if it.is_loopback() { &host } else { &it.host }));
             let gateways: Vec<_> = gateways.collect::<Result<_>>()?;
             file.gateways = gateways.iter().filter_map(Place::address).collect();
         }
         file.write(&self.network_dir().join(ClientFile::FILE_NAME))
     }
 
-    /// Has `client.json` name `host`, if there is one, in place of the gateways' own hosts.
+    /// Has `client.json` name `host`, if there is one, in place of the gateways' loopback addresses.
     pub fn set_public_host(&self, host: Option<&str>) -> Result<()> {
         self.amend_file(PUBLIC_HOST, |it| *it = host.map(str::to_owned))?;
         self.write_client_file()

@@ -2,10 +2,10 @@
 
 use std::{
     collections::HashSet,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use smart_default::SmartDefault;
 use tally_node::{Peer, Role, join_address};
@@ -200,6 +200,31 @@ impl Layout {
 
     /// Adds `node` on the lowest ports from `first_port` that `host` has free.
     pub fn add(&mut self, node: Peer, host: &str, first_port: u16) -> Result<()> {
+        let place = self.choose_place(node, host, first_port)?;
+        self.check_reach(&place)?;
+        self.insert(place);
+        Ok(())
+    }
+
+    /// A network leaves loopback by way of its own machine's address, which both kinds of node can dial.
+    fn check_reach(&self, new: &Place) -> Result<()> {
+        let Place { node, host, .. } = new;
+        ensure!(
+            !new.is_loopback() || self.0.iter().all(Place::is_loopback),
+            "the other nodes could not reach {node} on {host}: all hosts must be loopback, or none"
+        );
+        let is_own = || (host.parse::<IpAddr>()).is_ok_and(|ip| UdpSocket::bind((ip, 0)).is_ok());
+        let mut dialled = self.of(Role::Replica).chain(self.of(Role::Dispatcher));
+        match dialled.find(|it| it.is_loopback()) {
+            Some(Place { node: other, .. }) if !new.is_loopback() && !is_own() => bail!(
+                "{node} on {host} could not reach {other}, which is on loopback. First put the \
+                 replicas and dispatchers on an IP address of this machine, as docs/growing.md shows"
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    fn choose_place(&self, node: Peer, host: &str, first_port: u16) -> Result<Place> {
         let (machine, zone) = split_zone(host)?;
         let neighbours = self.0.iter().filter(|place| place.host == machine);
         ensure!(
@@ -210,17 +235,9 @@ impl Layout {
             .flat_map(|place| place.port.into_iter().chain([place.metrics_port]))
             .collect();
         let mut free = (first_port..=u16::MAX).filter(|port| !taken.contains(port));
-        let place = Place::new(node, host, || {
+        Place::new(node, host, || {
             free.next().context("the ports run past 65535")
-        })?;
-        ensure!(
-            self.0
-                .iter()
-                .all(|other| other.is_loopback() == place.is_loopback()),
-            "{node} on {host} could not reach the other nodes: all hosts must be loopback, or none"
-        );
-        self.insert(place);
-        Ok(())
+        })
     }
 
     fn insert(&mut self, place: Place) {
@@ -279,7 +296,7 @@ impl Layout {
         };
         let mut moved = self.clone();
         moved.0.retain(|place| place.node != node);
-        moved.add(node, &host, port.parse().ok()?).ok()?;
+        moved.insert(moved.choose_place(node, &host, port.parse().ok()?).ok()?);
         (moved.place(node).ok()?.address()? == member.address).then_some(moved)
     }
 

@@ -125,16 +125,15 @@ impl LocalCluster {
         nodes.filter(|it| !self.elsewhere.contains(it)).collect()
     }
 
-    /// From now on it leaves alone each node whose folder is somewhere else, or that already runs.
-    /// It gives those. Replicas are never left out.
-    pub async fn leave_out_nodes_elsewhere(&mut self) -> &[Peer] {
-        let is_elsewhere = async |place: &Place| {
-            let is_here = self.folder_path(place.node).exists();
-            (!is_here || self.status(place.node).await.is_ok()).then_some(place.node)
+    /// From now on it leaves alone each node whose place is not here. Replicas apart, it does the same
+    /// for one whose folder is somewhere else, or that already runs. It gives those.
+    pub async fn leave_out_nodes_elsewhere(&mut self, is_here: impl Fn(&Place) -> bool) -> &[Peer] {
+        let is_elsewhere = async |place @ &Place { node, .. }: &Place| {
+            let is_taken =
+                async || !self.folder_path(node).exists() || self.status(node).await.is_ok();
+            (!is_here(place) || node.role != Role::Replica && is_taken().await).then_some(node)
         };
-        let places = self.operator.layout().0.iter();
-        let others = places.filter(|it| it.node.role != Role::Replica);
-        let elsewhere = join_all(others.map(is_elsewhere)).await;
+        let elsewhere = join_all(self.operator.layout().0.iter().map(is_elsewhere)).await;
         self.elsewhere = elsewhere.into_iter().flatten().collect();
         &self.elsewhere
     }

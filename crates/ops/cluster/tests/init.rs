@@ -157,3 +157,15 @@ fn each_node_knows_its_zone_and_those_of_the_nodes_that_it_dials() {
         assert!(Layout::on_hosts(hosts.map(|it| (Role::Replica, it)), 7400).is_err());
     }
 }
+
+#[test]
+fn a_network_leaves_loopback_only_once_other_machines_can_reach_what_they_dial() {
+    let mut layout = Layout::on_hosts([(Role::Replica, "127.0.0.1")], 7400).unwrap();
+    let gateway = tally_node::Peer::gateway(0);
+    let refusal = layout.add(gateway, "g0", 7400).unwrap_err().to_string();
+    assert!(refusal.contains("could not reach replica-0"), "{refusal}");
+
+    layout.0[0] = layout.0[0].on_host("r0").unwrap();
+    assert!(layout.add(gateway, "127.0.0.1", 7400).is_err());
+    layout.add(gateway, "g0", 7400).unwrap();
+}
