@@ -242,6 +242,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The full size again, on separate machines](full-size.md)
 - [Fuzzing](fuzzing.md)
 - [Saying whether payments work](health-at-a-glance.md)
+- [Saying how full each role is](how-full.md)
+- [Growing from `tally up`](growing.md)
 - [A benchmark with real phones and limping machines](honest-benchmark.md)
 - [The independent check](independent-check.md)
 - [The independent check of version 2](independent-check-2.md)

@@ -116,3 +116,35 @@ tests:
       - expr: ALERTS{alertname="TallyMirrorNotServing"}
         eval_time: 24m
         exp_samples: []
+
+  - name: a role that fills is named with what to add, and the pool counts as one
+    interval: 15s
+    input_series:
+      - { series: 'tally_limit_used{role="gateway",instance="g",limit="cores"}', values: 3x40 }
+      - { series: 'tally_limit_size{role="gateway",instance="g",limit="cores"}', values: 4x40 }
+      - { series: 'tally_limit_used{role="replica",instance="a",limit="judging"}', values: 0.6x20 0.9x20 }
+      - { series: 'tally_limit_size{role="replica",instance="a",limit="judging"}', values: 1x40 }
+      - { series: 'tally_limit_used{role="dispatcher",instance="d",limit="slots"}', values: 2x40 }
+      - { series: 'tally_limit_size{role="dispatcher",instance="d",limit="slots"}', values: 2x40 }
+      - { series: 'tally_limit_used{role="dispatcher",instance="e",limit="slots"}', values: 6x20 7x20 }
+      - { series: 'tally_limit_size{role="dispatcher",instance="e",limit="slots"}', values: 8x40 }
+      - { series: 'tally_pool_provers_slow{instance="d"}', values: 2x40 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: TallyPoolFilling, exp_alerts: [] }
+      - eval_time: 9m
+        alertname: TallyPoolFilling
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "The provers are 90% full: add provers" }
+      - eval_time: 9m
+        alertname: TallyServerFilling
+        exp_alerts:
+          - exp_labels: { severity: ticket, role: gateway, instance: g, limit: cores }
+            exp_annotations: { summary: "g is 75% full (cores): add a gateway" }
+          - exp_labels: { severity: ticket, role: replica, instance: a, limit: judging }
+            exp_annotations: { summary: "a is 90% full (judging): give each more or faster cores" }
+      - eval_time: 9m
+        alertname: TallySlowProver
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: d }
+            exp_annotations: { summary: "2 provers of d are slow; `tally status` names them" }

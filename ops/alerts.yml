@@ -101,6 +101,26 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Payments have queued for the pool for longer than new provers take to join
+      - alert: TallyServerFilling
+        expr: round(100 * tally_limit_used{limit!~"slots|disk"} / tally_limit_size) >= 70
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.instance }} is {{ $value }}% full ({{ $labels.limit }}):
+            {{ if match "gateway|dispatcher" $labels.role }}add a {{ $labels.role }}{{ else if match "cores|judging" $labels.limit }}give each more or faster cores{{ else }}add a mirror{{ end }}
+      - alert: TallyPoolFilling
+        expr: round(100 * sum(tally_limit_used{limit="slots"}) / sum(tally_limit_size{limit="slots"})) >= 85
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The provers are {{ $value }}% full: add provers"
+      - alert: TallySlowProver
+        expr: tally_pool_provers_slow > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} provers of {{ $labels.instance }} are slow; `tally status` names them"
       - alert: TallyPoolAtMaximum
         expr: tally_provers_wanted >= tally_provers_max
         for: 10m

@@ -14,7 +14,7 @@ The expected wait assumes that jobs go on leaving the queue unproved at the rece
 
 ## Fix
 
-Every queued job is quoted its longest wait, which counts only on proofs (since replaced by [the line](../../crates/pool/dispatch/src/machine/line.rs)). The exception is deleted.
+Every queued job is quoted its longest wait, which counts only on proofs (since replaced by [the line](../../crates/pool/dispatch/src/machine/promised.rs)). The exception is deleted.
 
 ## Test
 

@@ -15,7 +15,7 @@ A gateway judges a job by what remains of its last quote, so one that was a litt
 
 ## Fix
 
-If a job's place is still to come and its longest wait does not fit, that wait is quoted as at least all of its time, which never comes to fit (since replaced by [the line](../../crates/pool/dispatch/src/machine/line.rs)).
+If a job's place is still to come and its longest wait does not fit, that wait is quoted as at least all of its time, which never comes to fit (since replaced by [the line](../../crates/pool/dispatch/src/machine/promised.rs)).
 
 ## Test
 

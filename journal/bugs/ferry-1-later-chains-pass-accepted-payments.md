@@ -15,7 +15,7 @@ The trial with random bursts had not shown it.
 
 ## Fix
 
-A heavy payment takes no turn out of place while the first light job is one that came before it (since replaced by [the line](../../crates/pool/dispatch/src/machine/line.rs)). Its own longest wait counted those.
+A heavy payment takes no turn out of place while the first light job is one that came before it (since replaced by [the line](../../crates/pool/dispatch/src/machine/promised.rs)). Its own longest wait counted those.
 
 ## Test
 

@@ -15,7 +15,7 @@ Sent again with no limit on patience, all heard `accepted`, and about 75 expired
 
 ## Fix
 
-Such a job's longest wait is quoted as a day, which fits no patience (since replaced by [the line](../../crates/pool/dispatch/src/machine/line.rs)). Gateways do not show that figure to callers.
+Such a job's longest wait is quoted as a day, which fits no patience (since replaced by [the line](../../crates/pool/dispatch/src/machine/promised.rs)). Gateways do not show that figure to callers.
 
 ## Test
 

@@ -8,7 +8,7 @@ The 12 open payments had heard `accepted` on quotes of 2.2 s, and all expired. W
 **Cause.** A due job went before everything. That is safe only for a job which the later quotes have counted. No payment's quote counts a claim, or a heavy account's payments whose places are still to come.
 Their own quotes leave out later payments, so any number of them can be promised. A chain of 150 payments from one account did the same as the claims.
 
-**Fix.** In the dispatcher's `promises.rs` (since replaced by [the line](../../crates/pool/dispatch/src/machine/line.rs)), a due job leads only its own class.
+**Fix.** In the dispatcher's `promises.rs` (since replaced by [the line](../../crates/pool/dispatch/src/machine/promised.rs)), a due job leads only its own class.
 While a claim is due, claims get one proof in 8 in place of one in 50. A due payment whose place is still to come takes the heavy accounts' turn, which is every other one at most.
 Neither gets more than its usual share unless the whole line of payments should be proved before the first promised one is due.
 

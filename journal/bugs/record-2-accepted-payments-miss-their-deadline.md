@@ -16,7 +16,7 @@ tally bench workloads/surge.toml --out run --offline-when-accepted --scale 0.15 
 **Fix.**
 - The gateway promises a job only if its wait, a quarter more, 2 s and its margin for slow commits fit in its time, and likewise for its ancestors ([promises.rs](../../crates/gateway/machine/src/jobs/promises.rs)).
   Any other stays queued, and its sender hears `POOL_FULL` with the wait and `is_queued`. A wallet then waits as before, and does not tell its user to leave.
-- The pool is told of each promise. A promised job that is still queued after the longest wait that could have been promised goes first (since replaced by [the line](../../crates/pool/dispatch/src/machine/line.rs)). That starved payments, until [queue-1](queue-1-due-claims-starve-accepted-payments.md) bounded it. A job that its check puts back is quoted again before the gateway hears of the check.
+- The pool is told of each promise. A promised job that is still queued after the longest wait that could have been promised goes first (since replaced by [the line](../../crates/pool/dispatch/src/machine/promised.rs)). That starved payments, until [queue-1](queue-1-due-claims-starve-accepted-payments.md) bounded it. A job that its check puts back is quoted again before the gateway hears of the check.
 - The wallet does not say `accepted` while an attempt that it has dropped may take the nonce, and asks again when that has expired.
 
 **Result.** Three runs of that command on a release build of 9052460d lost none of 45,897, 45,854 and 45,933, with clean audits and 1.44 to 1.51% of taps unpaid.

@@ -15,7 +15,7 @@ Nor did a quote count the promised jobs behind it. Falling due gave them the poo
 
 ## Fix
 
-The dispatcher's `promises.rs` (since replaced by [the line](../../crates/pool/dispatch/src/machine/line.rs)) now gives the share that it quotes:
+The dispatcher's `promises.rs` (since replaced by [the line](../../crates/pool/dispatch/src/machine/promised.rs)) now gives the share that it quotes:
 
 - Promised heavy payments take every other turn, whatever their places, once that would only just prove them all before the first is due.
 - A heavy payment's longest wait counts the light jobs ahead, and two turns for every heavy job in the queue. Unpromised ones count too, since a burst is quoted before any of it is promised.

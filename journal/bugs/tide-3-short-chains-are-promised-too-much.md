@@ -6,7 +6,7 @@
 
 **Cause.** An account's later jobs have places that are still to come. Whatever arrives before then goes ahead, and neither's quote counts the other.
 
-**Fix.** Once a light account's payment is promised, its place is no later than that moment (since replaced by [the line](../../crates/pool/dispatch/src/machine/line.rs)). Nothing that comes later passes it, and every later quote counts it.
+**Fix.** Once a light account's payment is promised, its place is no later than that moment (since replaced by [the line](../../crates/pool/dispatch/src/machine/promised.rs)). Nothing that comes later passes it, and every later quote counts it.
 
 **Considered and left.** Having quotes count the promised jobs behind them would not do: jobs that are refused a promise stay queued, and would still pass. Heavy accounts keep their places, or a promise would lift their limit. Their longest wait allows for twice the jobs ahead, which is a margin and no bound.
 

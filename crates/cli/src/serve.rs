@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tally_node::{NodeFolder, Role, logs, monitor, status, threads};
+use tally_node::{NodeFolder, Role, fullness, logs, monitor, status, threads};
 use tally_replica::StartOver;
 use tally_timing::PROOF;
 use tokio_util::sync::CancellationToken;
@@ -75,8 +75,10 @@ pub async fn run(
             }
         });
     }
-    if matches!(role, Role::Replica | Role::Mirror) {
-        tokio::spawn(monitor::watch_disk(folder.data_dir()));
+    // A prover's limit is its slots, which the dispatchers count.
+    if !matches!(role, Role::Prover | Role::Scaler) {
+        let has_data = matches!(role, Role::Replica | Role::Mirror);
+        fullness::start(has_data.then(|| folder.data_dir()))?;
     }
     tracing::info!(node = %peer, version = env!("CARGO_PKG_VERSION"), "starting");
     tokio::spawn(status::log_changes());

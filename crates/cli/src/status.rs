@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tally_cluster::{NodeReport, Operator, Survey};
+use tally_cluster::{Fullness, NodeReport, Operator, Survey};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -23,9 +23,12 @@ pub struct Args {
     /// Begin the chain although the network was made over a day ago. It must never have run.
     #[arg(long, requires = "wait")]
     begin: bool,
-    /// Print a JSON list.
+    /// Print the nodes as a JSON list.
     #[arg(long)]
     json: bool,
+    /// With --json, list how full each role is in place of the nodes.
+    #[arg(long, requires = "json")]
+    roles: bool,
 }
 
 /// Fails unless payments work, every node is ready, none has an alarm, and any one may be stopped.
@@ -52,10 +55,13 @@ pub async fn run(args: Args) -> Result<()> {
         survey = survey_and_allow_leap(&operator).await;
         outcome = check(&operator, &survey).await;
     }
-    if args.json {
+    if args.roles {
+        println!("{}", serde_json::to_string_pretty(&survey.fullness())?);
+    } else if args.json {
         println!("{}", serde_json::to_string_pretty(&survey.reports)?);
     } else {
         println!("{}.\n", survey.verdict());
+        print_fullness(&survey.fullness());
         print_table(&survey.reports);
     }
     // It must not fail the wait between two restarts of that upgrade.
@@ -102,6 +108,27 @@ async fn check(operator: &Operator, survey: &Survey) -> Result<()> {
          receipt: run `tally credential publish`"
     );
     Ok(())
+}
+
+fn print_fullness(rows: &[Fullness]) {
+    let Some(width) = rows.iter().map(|it| it.detail.len()).max() else {
+        return;
+    };
+    println!(
+        "{:<14} FULL  {:<width$}  FOR MORE ROOM",
+        "FULLEST FIRST", "LIMIT"
+    );
+    for Fullness {
+        of,
+        percent,
+        detail,
+        remedy,
+        ..
+    } in rows
+    {
+        println!("{of:<14} {percent:>3}%  {detail:<width$}  {remedy}");
+    }
+    println!();
 }
 
 fn print_table(reports: &[NodeReport]) {

@@ -159,6 +159,11 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
     wait_for_text(browser, "#provers", |text| text == "2").await;
     wait_for_text(browser, "#nodes", |text| text.contains("leader")).await;
     wait_for_text(browser, "#nodes", |text| text.contains("provers 2 serving")).await;
+    let roles = ["provers", "gateways", "dispatchers", "replicas", "disks"];
+    wait_for_text(browser, "#fullness", |text| {
+        roles.iter().all(|it| text.contains(it))
+    })
+    .await;
     wait_for_text(browser, "#blocks", |text| text.lines().count() > 3).await;
 
     let is_positive = |text: &str| text.replace(',', "").parse().is_ok_and(|n: u64| n > 0);

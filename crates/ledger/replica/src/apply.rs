@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use tally_consensus::Checkpoint;
 use tally_ledger::Ledger;
-use tally_node::{NodeFolder, Reloaded, Secret, metrics, reload};
+use tally_node::{NodeFolder, Reloaded, Secret, fullness, metrics, reload};
 use tally_protocol::{Entry, SigningKey};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -75,13 +75,13 @@ impl Applier {
             }
             match step {
                 Step::Prepare(entries) => {
-                    self.ledger.prepare(&entries)?;
+                    fullness::judging(|| self.ledger.prepare(&entries))?;
                     // To adopt a checkpoint would undo it.
                     continue;
                 }
                 Step::Apply(block) if !self.stop.is_cancelled() => {
                     let start = Instant::now();
-                    summarizing = self.apply(block, summarizing)?;
+                    summarizing = fullness::judging(|| self.apply(block, summarizing))?;
                     apply_seconds.observe(start.elapsed().as_secs_f64());
                 }
                 Step::Install(staging, done) => {

@@ -184,6 +184,7 @@ pub(crate) fn accept_resting(
             "Connections closed for a failed handshake, a wrong role, a revoked key or a full port",
         ),
     });
+    crate::fullness::watch_port(&entrance.places);
     tokio::spawn(accept_loop(listener, entrance));
     Ok(connections)
 }

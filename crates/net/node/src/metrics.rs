@@ -4,7 +4,10 @@
 use std::{
     any::Any,
     collections::HashMap,
-    sync::{LazyLock, atomic::Ordering::Relaxed},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -66,7 +69,16 @@ pub fn show(name: &'static str, help: &'static str, value: impl TryInto<i64>) {
     gauge(name, help).set(value.try_into().unwrap_or(i64::MAX));
 }
 
-/// The same for a counter, whose owner keeps the total.
+pub(crate) fn show_real(
+    name: &'static str,
+    help: &'static str,
+    labels: &[(&'static str, &str)],
+    value: f64,
+) {
+    metric(name, help, labels, Gauge::<f64, AtomicU64>::default).set(value);
+}
+
+/// Like [`show`] for a counter, whose owner keeps the total.
 pub fn show_total(name: &'static str, help: &'static str, total: u64) {
     counter(name, help).inner().store(total, Relaxed);
 }

@@ -1,6 +1,6 @@
 //! The read-only HTTP ports of every node: `/metrics` and `/status`, and the probes.
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::net::SocketAddr;
 
 use anyhow::Result;
 use axum::{
@@ -13,6 +13,7 @@ use tokio::{net::TcpListener, sync::mpsc};
 
 use crate::{
     Role, Tls,
+    fullness::{Limit, Usage},
     http::{self, Callers},
     listener::{self, Admit, Connection},
     metrics::{self, show},
@@ -20,7 +21,6 @@ use crate::{
 };
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const DISK_CHECK: Duration = Duration::from_secs(10);
 const READERS: [Role; 2] = [Role::Monitor, Role::Operator];
 
 /// Serves for ever: plain HTTP on a loopback address, and mutual TLS on any other.
@@ -61,23 +61,6 @@ pub async fn serve_probes(listener: TcpListener) -> Result<()> {
     http::serve(listener, routes, Callers::Monitors).await
 }
 
-/// Keeps gauges of the room left on the disk that holds `dir` up to date, for ever.
-pub async fn watch_disk(dir: PathBuf) {
-    loop {
-        if let Ok(disk) = rustix::fs::statvfs(&dir) {
-            show_disk(&disk);
-        }
-        tokio::time::sleep(DISK_CHECK).await;
-    }
-}
-
-/// A file system with no limit may claim any size.
-fn show_disk(disk: &rustix::fs::StatVfs) {
-    let [free, size] = [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
-    show("disk_free_bytes", "Room left on the data's disk", free);
-    show("disk_size_bytes", "The size of the data's disk", size);
-}
-
 fn routes() -> Router {
     Router::new()
         .route(
@@ -103,6 +86,35 @@ fn render_metrics() -> String {
     if let Some(height) = status.height {
         show("height", "The highest block that the node knows", height);
     }
+    for Usage { limit, used, size } in status.limits {
+        let labels = [("limit", &*limit.to_string())];
+        metrics::show_real(
+            "limit_used",
+            "What the node uses of each limit",
+            &labels,
+            used,
+        );
+        metrics::show_real("limit_size", "What it has of each", &labels, size);
+        if limit == Limit::Disk {
+            show(
+                "disk_free_bytes",
+                "Room left on the data's disk",
+                (size - used) as i64,
+            );
+            show(
+                "disk_size_bytes",
+                "The size of the data's disk",
+                size as i64,
+            );
+        }
+    }
+    if let Some(slow) = status.slow_provers {
+        show(
+            "pool_provers_slow",
+            "Provers whose proofs take far too long",
+            slow.count,
+        );
+    }
     metrics::render()
 }
 
@@ -125,18 +137,5 @@ impl Listener for TlsListener {
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
         Ok(self.address)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_disk_of_any_size_is_shown() {
-        let mut disk = rustix::fs::statvfs(".").unwrap();
-        (disk.f_bavail, disk.f_blocks, disk.f_frsize) = (u64::MAX, u64::MAX, 4096);
-        show_disk(&disk);
-        assert_eq!(metrics::gauge("disk_free_bytes", "").get(), i64::MAX);
     }
 }

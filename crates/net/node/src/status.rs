@@ -9,7 +9,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_protocol::{NetworkId, PublicKey, SealingKey};
 
-use crate::progress::{self, Progress};
+use crate::{
+    fullness::{self, Usage},
+    progress::{self, Progress},
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -29,11 +32,14 @@ pub struct NodeStatus {
     /// The long jobs that it is at, such as loading a checkpoint.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub progress: Vec<Progress>,
+    /// How full it is.
+    pub limits: Vec<Usage>,
+    /// Of those that serve a dispatcher.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slow_provers: Option<SlowProvers>,
     /// The newest protocol version that the program knows.
     pub protocol: u8,
-    /// The commands of release 0.4.0 refuse a node that reports fewer than 6.
-    pub directives: u8,
-    /// The program's [`RELEASE`](tally_protocol::RELEASE). Release 0.4.0 does not say.
+    /// The program's [`RELEASE`](tally_protocol::RELEASE).
     pub release: u16,
     pub network: Option<NetworkId>,
     /// The serial of the newest charter that it knows.
@@ -53,6 +59,13 @@ pub struct NodeStatus {
     pub run: u32,
     /// Anything else that the role reports, as a JSON object.
     pub details: serde_json::Value,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowProvers {
+    pub count: usize,
+    /// The first few, each with the milliseconds that its proofs have lately taken.
+    pub named: Vec<(String, u64)>,
 }
 
 /// It is keyed by the replica's signing secret, so that a monitor cannot test a guess at a weak password.
@@ -100,12 +113,12 @@ pub fn current() -> NodeStatus {
     };
     KEYS.lock().iter().for_each(|amend| amend(&mut status));
     NodeStatus {
-        directives: 6,
         ready: status.ready && READY_AT.lock().is_none_or(|at| at < Instant::now()),
         protocol: tally_protocol::VERSION,
         release: tally_protocol::RELEASE,
         run: *RUN,
         progress: progress::current(),
+        limits: fullness::current(),
         ..status
     }
 }

@@ -8,6 +8,7 @@ mod credentials;
 mod date;
 mod directives;
 mod drill;
+mod fullness;
 mod funding;
 mod ids;
 mod imports;
@@ -42,6 +43,7 @@ mod zones;
 
 pub use balancers::{Balanced, Balancer};
 pub use controls::accounts_in;
+pub use fullness::Fullness;
 pub use funding::Funded;
 pub use init::{NetworkSpec, Route, init};
 pub use layout::{Layout, Place, Shape};

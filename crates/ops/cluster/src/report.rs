@@ -112,9 +112,11 @@ fn remarks(status: &NodeStatus) -> String {
     let awaited = awaited.collect::<Vec<_>>().join(", ");
     let alarm = status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}"));
     let waiting = (!awaited.is_empty()).then(|| format!("waiting for {awaited}"));
+    let slow = status.slow_provers.iter().flat_map(|it| &it.named);
     alarm
         .into_iter()
         .chain(waiting)
+        .chain(slow.map(|(name, ms)| format!("{name} takes {ms} ms a proof")))
         .chain(status.progress.iter().map(ToString::to_string))
         .collect::<Vec<_>>()
         .join("; ")

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tally_node::{Peer, Role};
 use tally_timing::STALL;
 
-use crate::{Layout, NodeReport, Operator, Reading, charters::Retirements};
+use crate::{Fullness, Layout, NodeReport, Operator, Reading, charters::Retirements};
 
 /// A checkpoint comes every minute, or every eight while blocks are stretched.
 const OLD_BACKUP: Duration = Duration::from_secs(30 * 60);
@@ -74,6 +74,10 @@ impl Survey {
             payments_work: outage.is_none(),
             reasons: outage.map_or_else(|| self.risks(), |why| vec![why]),
         }
+    }
+
+    pub fn fullness(&self) -> Vec<Fullness> {
+        Fullness::of_roles(&self.reports)
     }
 
     /// And how many there are in all. An added replica votes only once it has caught up.
@@ -177,6 +181,9 @@ impl Survey {
         let wait = staffed.map(quoted).fold(0.0, f64::max);
         let queue = (wait > STALL.as_secs_f64())
             .then(|| Reason::new("they wait", format!(" {wait:.0} s for the pool")));
+        let refuses = |it| self.metric(it, "gateway_shedding") > 0.0;
+        let refusing = (self.of(Role::Gateway).any(refuses))
+            .then(|| Reason::new("the gateways turn some away", ""));
         let alarmed = self.reports.iter().filter(|it| it.status.alarm.is_some());
         let alarms = alarmed.map(|it| Reason::new(format!("{} has an alarm", it.node), ""));
         // Each replica judges all of them, and one voice for each is enough.
@@ -195,11 +202,29 @@ impl Survey {
             .into_iter()
             .chain(self.layout.zone_risks(voters, is_up))
             .chain(self.unsettled_gateway())
+            .chain(self.fullness().iter().filter_map(Fullness::risk))
+            .chain(refusing)
             .chain(queue)
             .chain(slow)
+            .chain(self.slow_provers())
             .chain(alarms)
             .chain(self.backup_risks())
             .collect()
+    }
+
+    fn slow_provers(&self) -> Option<Reason> {
+        let all = (self.reports.iter()).filter_map(|it| it.status.slow_provers.as_ref());
+        let (name, ms) = all.clone().flat_map(|it| &it.named).max_by_key(|it| it.1)?;
+        Some(match all.map(|it| it.count).sum::<usize>() {
+            1 => Reason::new(
+                format!("the prover {name} is slow"),
+                format!(" ({ms} ms a proof)"),
+            ),
+            count => Reason::new(
+                "provers are slow",
+                format!(": {count} of them, such as {name} ({ms} ms a proof)"),
+            ),
+        })
     }
 
     /// A replica that was set up from an old copy of its folder may lack the others' store.

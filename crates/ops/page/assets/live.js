@@ -71,7 +71,7 @@ function announce(text, level, stale) {
   document.body.classList.toggle("stale", stale);
 }
 
-function show({ network, verdict, age_s, events, samples, nodes, blocks }) {
+function show({ network, verdict, age_s, events, samples, nodes, fullness, blocks }) {
   if (age_s > STALE_AFTER_S) announce(`These figures are ${age_s} s old: the nodes are slow to answer.`, "bad", true);
   else if (verdict) announce(`${verdict.text} (since ${date(verdict.since_ms)}).`, verdict.level, false);
   update($("events"), events.length ? events.map((e) => [date(e.time_ms), e.what]) : [["None since this page's server started"]]);
@@ -83,6 +83,7 @@ function show({ network, verdict, age_s, events, samples, nodes, blocks }) {
   write($("wait"), whole(latest.p99_ms));
   write($("provers"), whole(latest.provers_serving));
   write($("ready"), `${nodes.filter(well).length} of ${nodes.length}`);
+  update($("fullness"), fullness.map((f) => [f.of, `${f.percent}%`, f.detail, f.remedy]), (i) => (fullness[i].is_nearly_full ? "warning" : ""));
   drawPlots(samples);
   // A scaler's provers are not among the nodes.
   const pool = { node: "provers", state: `${whole(latest.provers_serving)} serving`, ready: latest.provers_serving > 0, remarks: `${whole(latest.provers_joining ?? 0)} joining` };

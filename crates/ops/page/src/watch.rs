@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tally_client::CheckedReader;
-use tally_cluster::{NodeReport, Operator, Reason, Verdict};
+use tally_cluster::{Fullness, NodeReport, Operator, Reason, Verdict};
 use tally_protocol::ChainTime;
 use tally_protocol::Hash;
 use tally_timing::unix_ms;
@@ -18,6 +18,8 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use crate::{events::Events, history::History};
 
 const PERIOD: Duration = Duration::from_secs(1);
+/// In periods.
+const REOPEN_EVERY: u64 = 5;
 const BLOCKS_SHOWN: u64 = 12;
 
 #[derive(Serialize)]
@@ -34,6 +36,7 @@ struct BlockRow {
 struct Seen {
     history: History,
     nodes: Vec<NodeReport>,
+    fullness: Vec<Fullness>,
     events: Events,
     /// With the date from which it has held.
     verdict: Option<(Verdict, u64)>,
@@ -86,6 +89,7 @@ impl Watcher {
             "network": self.operator.genesis().network(),
             "samples": seen.history.samples(),
             "nodes": seen.nodes,
+            "fullness": seen.fullness,
             "blocks": seen.blocks,
         })
     }
@@ -94,16 +98,21 @@ impl Watcher {
         let start = Instant::now();
         let mut ticks = interval(PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
+        let mut listed = self.operator.clone();
+        for tick in 0u64.. {
             ticks.tick().await;
+            // The operator's commands add and move nodes while the page runs.
+            if tick % REOPEN_EVERY == 0 {
+                listed = Operator::open(listed.folder().path()).unwrap_or(listed);
+            }
             let blocks = timeout(PERIOD, self.read_blocks());
             // If no gateway answers, the blocks stand still and the table of nodes says why.
-            let _ = tokio::join!(self.read_nodes(start.elapsed()), blocks);
+            let _ = tokio::join!(self.read_nodes(&listed, start.elapsed()), blocks);
         }
     }
 
-    async fn read_nodes(&self, now: Duration) {
-        let survey = self.operator.survey().await;
+    async fn read_nodes(&self, listed: &Operator, now: Duration) {
+        let survey = listed.survey().await;
         let date_ms = unix_ms();
         let (mut verdict, mut seen) = (survey.verdict(), self.seen.lock());
         let unready = survey.reports.iter().filter(|it| !it.status.ready).count();
@@ -127,6 +136,7 @@ impl Watcher {
             }
         };
         seen.verdict = Some((verdict, since_ms));
+        seen.fullness = survey.fullness();
         seen.events.handle_reports(date_ms, &survey.reports);
         seen.history.handle_readings(now, survey.readings);
         (seen.nodes, seen.read_at) = (survey.reports, Some(Instant::now()));

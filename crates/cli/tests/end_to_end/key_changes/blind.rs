@@ -150,7 +150,7 @@ async fn a_stolen_server_holds_up_no_order_whatever_program_it_claims() {
     let check = async |stolen: Peer| {
         let network = Network::start().await;
         let mut status = eventually("it answers", async || network.status(stolen).await.ok()).await;
-        (status.directives, status.release) = (0, 0);
+        status.release = 0;
         let _thief = pose_as(&network, stolen, status).await;
         for command in [
             &format!("control freeze {}", network.account().id()),

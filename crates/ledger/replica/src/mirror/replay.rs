@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use tally_archive::Archive;
 use tally_consensus::{BodyWriter, Position, Staged};
 use tally_ledger::{Ledger, Source};
-use tally_node::{Tls, metrics};
+use tally_node::{Tls, fullness, metrics};
 use tally_protocol::{CheckedHeader, Close, Entry, Header, JudgedEntry, Keyring};
 use tokio::sync::mpsc;
 
@@ -78,7 +78,9 @@ impl Replayer {
             let event = match step {
                 Step::Apply(header, entries) => {
                     let start = Instant::now();
-                    let block = replay(&mut self.ledger, &self.serving.keyring, &header, entries)?;
+                    let block = fullness::judging(|| {
+                        replay(&mut self.ledger, &self.serving.keyring, &header, entries)
+                    })?;
                     apply_seconds.observe(start.elapsed().as_secs_f64());
                     Event::Attested(block.into())
                 }

@@ -90,6 +90,12 @@ impl Dispatcher {
         // A prover that was frozen says little about how long proofs take.
         let took = (now - lease.in_slot_since).clamp(MIN_PROOF_TIME, self.longest_sample);
         self.proof_time = (self.proof_time * (PROOF_TIME_SAMPLES - 1) + took) / PROOF_TIME_SAMPLES;
+        (self.provers).note_proof(
+            proved.prover,
+            took,
+            self.config.proof_time,
+            self.echoes.usual(),
+        );
         self.counters.proofs_made += 1;
         let (prover, entry) = (proved.prover, self.remove_job(now, lease.job));
         self.counters.proofs_wasted += u64::from(entry.as_ref().is_none_or(|it| now > it.deadline));

@@ -1,10 +1,11 @@
 //! The connected provers, their slots and their leases.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Index;
 use std::time::Duration;
 
-use tally_health::Silence;
+use tally_health::{Margin, Silence};
+use tally_node::SlowProvers;
 use tally_pool_link::wire;
 use tally_protocol::PublicKey;
 
@@ -16,6 +17,9 @@ const MAX_CHECKS: usize = 16;
 /// A prover keeps its turn for this long. Jobs that come together then go out in one write and are
 /// answered in one, while those of a quiet pool are spread.
 const TURN: Duration = Duration::from_millis(1);
+/// A prover's proof time is the mean of about this many proofs in each slot, so one freeze does not make it slow.
+const ROUNDS: u32 = 8;
+const SLOW_NAMED: usize = 5;
 const TASKS: [Task; 2] = [Task::Prove, Task::Check];
 
 pub(super) struct Lease {
@@ -49,6 +53,7 @@ pub(super) struct Prover {
     leases: [Vec<Lease>; 2],
     overdue: u32,
     silence: Silence,
+    proof_time: Option<Duration>,
     /// By task: whether it is in that rotation.
     in_rotation: [bool; 2],
 }
@@ -70,6 +75,7 @@ impl Prover {
             leases: Default::default(),
             overdue: 0,
             silence: Silence::default(),
+            proof_time: None,
             in_rotation: [false; 2],
         }
     }
@@ -157,6 +163,8 @@ pub(super) struct Provers {
     running: VecDeque<Timer>,
     overdue: VecDeque<Timer>,
     totals: Totals,
+    /// Those that serve here, and take far too long over their proofs.
+    slow: BTreeSet<LinkId>,
     /// Since the last tick.
     is_any_heard: bool,
 }
@@ -197,6 +205,34 @@ impl Provers {
         self.provers.values().filter(is_here).map(figures).collect()
     }
 
+    /// It is slow while its proofs take over twice the `usual` time, beside their way there and back.
+    pub fn note_proof(&mut self, link: LinkId, took: Duration, usual: Duration, way: Duration) {
+        let Some(prover) = self.provers.get_mut(&link) else {
+            return;
+        };
+        let samples = ROUNDS * prover.size;
+        let mean = (prover.proof_time.unwrap_or(usual) * (samples - 1) + took) / samples;
+        prover.proof_time = Some(mean);
+        match prover.is_offered && mean > Margin::twice_plus(2 * way).limit(usual) {
+            true => self.slow.insert(link),
+            false => self.slow.remove(&link),
+        };
+    }
+
+    pub fn slow(&self) -> SlowProvers {
+        let named = self.slow.iter().take(SLOW_NAMED).map(|link| {
+            let prover = &self.provers[link];
+            (
+                prover.name.clone(),
+                prover.proof_time.unwrap_or_default().as_millis() as u64,
+            )
+        });
+        SlowProvers {
+            count: self.slow.len(),
+            named: named.collect(),
+        }
+    }
+
     pub fn is_drained(&self, link: LinkId) -> bool {
         (self.provers.get(&link)).is_some_and(|it| it.is_leaving && it.held().next().is_none())
     }
@@ -216,6 +252,9 @@ impl Provers {
 
     /// Each proof that it answers offers that slot again.
     pub fn take_offer(&mut self, link: LinkId, offer: wire::Offer, is_for_here: bool) {
+        if !is_for_here {
+            self.slow.remove(&link);
+        }
         self.update(link, |prover| {
             (prover.offer, prover.called, prover.is_offered) = (offer, None, is_for_here);
             prover.is_leaving |= offer.serving.is_none();
@@ -227,6 +266,7 @@ impl Provers {
 
     pub fn remove(&mut self, link: LinkId) -> Option<Prover> {
         let prover = self.provers.remove(&link)?;
+        self.slow.remove(&link);
         self.totals.replace(prover.totals(), Totals::default());
         for rotation in &mut self.rotations {
             rotation.retain(|other| *other != link);

@@ -199,6 +199,10 @@ impl Dispatcher {
         true
     }
 
+    pub fn slow_provers(&self) -> tally_node::SlowProvers {
+        self.provers.slow()
+    }
+
     /// A prover that the end of an upgrade would turn away for its program.
     pub fn older_prover(&self) -> Option<String> {
         let older = self

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use tally_node::metrics::{counter_with, gauge_with, show, show_total};
-use tally_node::{NodeStatus, status};
+use tally_node::{NodeStatus, fullness, status};
 
 use super::Shared;
 use crate::machine::{Class, Figures};
@@ -40,6 +40,7 @@ pub(super) fn show_figures(figures: &Figures) {
         it.out_of_time,
     );
     let it = figures;
+    fullness::note_slots(it.slots_busy, it.slots_serving);
     show("pool_provers", "Provers that take jobs", it.provers_serving);
     show("pool_slots", "Their slots", it.slots_serving);
     show("pool_slots_busy", "Slots that hold a job", it.slots_busy);
@@ -79,6 +80,7 @@ pub(super) fn publish_status(shared: Shared) {
         let alarm = shared.0.lock().deafness.alarm(Instant::now());
         NodeStatus {
             alarm,
+            slow_provers: Some(shared.with(|machine, _| machine.slow_provers())),
             ready: !stopping && height.is_some(),
             state: state.to_owned(),
             details: serde_json::json!({

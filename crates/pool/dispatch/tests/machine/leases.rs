@@ -104,6 +104,32 @@ fn leases_grow_when_every_proof_is_slow() {
 }
 
 #[test]
+fn a_prover_is_named_while_it_stays_slow_and_not_for_one_freeze() {
+    let mut pool = Pool::new(2, 1);
+    let mut numbers = 0..;
+    let mut slow_after = |pool: &mut Pool, rounds, is_held_up| {
+        for _ in 0..rounds {
+            pool.frozen.extend(Some(1).filter(|_| is_held_up));
+            (numbers.by_ref().take(2)).for_each(|number| pool.ask(payment(number)));
+            pool.run(secs(1));
+            pool.frozen.clear();
+            pool.run(secs(1));
+        }
+        pool.machine.slow_provers()
+    };
+    assert_eq!(slow_after(&mut pool, 1, true).count, 0);
+    let slow = slow_after(&mut pool, 10, true);
+    assert!(
+        slow.count == 1 && slow.named[0].0.ends_with('1'),
+        "{slow:?}"
+    );
+    assert_eq!(slow_after(&mut pool, 20, false).count, 0);
+    assert_eq!(slow_after(&mut pool, 10, true).count, 1);
+    pool.kill(1);
+    assert_eq!(pool.machine.slow_provers().count, 0);
+}
+
+#[test]
 fn an_idle_pool_does_not_quote_the_time_of_a_slow_spell() {
     let mut pool = Pool::new(4, 1);
     let usual = pool.figures().expected_wait.payments;
