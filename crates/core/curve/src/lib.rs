@@ -1,8 +1,8 @@
 //! X25519 agreements and Ed25519 checks, several at a time in a processor's vector registers.
 //!
 //! A gateway makes one of each for a cold payment. Each function gives `None` on a processor without
-//! AVX-512, or for so few that one at a time is quicker. Its caller then asks a library, which has the
-//! same answers. See `journal/curve-in-lanes.md`.
+//! AVX-512, on one whose answers differ from a library's, or for so few that one at a time is quicker.
+//! Its caller then asks a library. See `journal/curve-in-lanes.md`.
 
 #![cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
 

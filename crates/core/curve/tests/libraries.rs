@@ -10,6 +10,15 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha512};
 use tally_curve::{Signed, agree_each, verify_each};
 
+/// Otherwise lanes that failed their own first comparison would pass every test here.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn the_lanes_answer_on_every_processor_that_has_them() {
+    let has_lanes = fearless_simd::Level::new().as_avx512().is_some();
+    assert_eq!(agree_each(&[1; 32], &[[9; 32]; 2]).is_some(), has_lanes);
+    assert_eq!(verify_each(&[honest(1); 3]).is_some(), has_lanes);
+}
+
 /// The numbers from 0 to 40, and from p - 21 to 2^255 - 1, each with and without the top bit.
 fn edges() -> Vec<[u8; 32]> {
     let number = |first: u8, middle: u8, last: u8| {

@@ -121,7 +121,7 @@ fn add_terms(by_place: &mut [Point], terms: &[([u8; 32], Scalar)]) -> bool {
     true
 }
 
-fn challenge(it: &Signed) -> Scalar {
+pub fn challenge(it: &Signed) -> Scalar {
     let hash = Sha512::new().chain_update(&it.signature[..32]);
     let hash = hash.chain_update(it.key).chain_update(it.message);
     Scalar::from_bytes_mod_order_wide(&hash.finalize().into())

@@ -6,7 +6,10 @@ mod limbs;
 mod powers;
 mod x25519;
 
-use fearless_simd::{Level, kernel};
+use std::sync::LazyLock;
+
+use curve25519_dalek::{EdwardsPoint, MontgomeryPoint, Scalar};
+use fearless_simd::{Avx512, Level, kernel};
 
 use crate::Signed;
 
@@ -14,17 +17,46 @@ const LANES: usize = 8;
 /// A sum of fewer signatures costs more than it saves.
 const FEWEST_SUMMED: usize = 4 * LANES;
 
+/// The tests may never have run on this kind of processor, so each process makes a few of their comparisons.
+static SIMD: LazyLock<Option<Avx512>> =
+    LazyLock::new(|| Level::new().as_avx512().filter(|it| equals_library(*it)));
+
 pub fn agree_each(secret: &[u8; 32], points: &[[u8; 32]]) -> Option<Vec<[u8; 32]>> {
-    let simd = Level::new().as_avx512()?;
+    let simd = (*SIMD)?;
     Some(in_groups(points, |it| agree(simd, secret, it)))
 }
 
 pub fn verify_each(all: &[Signed]) -> Option<Vec<bool>> {
-    let simd = Level::new().as_avx512()?;
+    let simd = (*SIMD)?;
     if all.len() >= FEWEST_SUMMED && hold_together(simd, all) {
         return Some(vec![true; all.len()]);
     }
     Some(in_groups(all, |it| verify(simd, it)))
+}
+
+/// Random inputs in every lane, and a forgery in some. It takes about a millisecond.
+fn equals_library(simd: Avx512) -> bool {
+    let (secret, points): (_, [[u8; 32]; LANES]) = rand::random();
+    let shared = points.map(|it| MontgomeryPoint(it).mul_clamped(secret).0);
+    let honest = points.map(|message| {
+        let [secret, nonce] = [(); 2].map(|()| Scalar::from_bytes_mod_order(rand::random()));
+        let [key, r] = [secret, nonce].map(|it| EdwardsPoint::mul_base(&it).compress().0);
+        let with = |s| Signed {
+            key,
+            message,
+            signature: bytemuck::cast([r, s]),
+        };
+        with((nonce + ed25519::challenge(&with([0; 32])) * secret).to_bytes())
+    });
+    let mut forged = honest;
+    forged
+        .iter_mut()
+        .step_by(2)
+        .for_each(|it| it.message[0] ^= 1);
+    agree(simd, &secret, &points) == shared
+        && verify(simd, &forged) == std::array::from_fn(|lane| lane % 2 == 1)
+        && hold_together(simd, &honest)
+        && !hold_together(simd, &forged)
 }
 
 kernel!(
