@@ -83,7 +83,9 @@ impl Nullifier {
 impl Intent {
     /// It ends a recovery, and does nothing else.
     pub fn is_veto(&self) -> bool {
-        (self.nullifiers()).eq([Nullifier::of_veto(&self.account(), self.nonce())])
+        // A gateway asks this of every transaction, and few get as far as the hash.
+        self.nullifiers().map(|it| it.era).eq([0])
+            && (self.nullifiers()).eq([Nullifier::of_veto(&self.account(), self.nonce())])
     }
 }
 

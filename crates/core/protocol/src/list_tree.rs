@@ -2,14 +2,17 @@
 //! which gives the shape of RFC 6962. The header holds each list's length, and a path is checked
 //! against it.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, hash_pair, hash_pairs};
 
+/// Its clones share their nodes.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ListTree {
     /// The leaves first. The last level has one node, or none if the list is empty.
-    levels: Vec<Vec<Hash>>,
+    levels: Arc<[Vec<Hash>]>,
 }
 
 impl ListTree {
@@ -23,7 +26,9 @@ impl ListTree {
             parents.extend(odd);
             levels.push(parents);
         }
-        Self { levels }
+        Self {
+            levels: levels.into(),
+        }
     }
 
     pub fn leaves(&self) -> &[Hash] {
