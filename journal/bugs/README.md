@@ -692,6 +692,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - tests-4: [The test of a limping leader failed if an election came first](tests-4-an-election-outruns-the-hand-over.md)
 - tests-5: [A restore listed block 0 as held by an archive that had no block](tests-5-restore-lists-a-block-that-it-lacks.md)
 - tests-6: [A replica ended in a resume if its program's file had been replaced](tests-6-replica-ends-once-its-program-is-replaced.md)
+- tests-7: [A killed replica forgot old blocks that it had fetched](tests-7-a-kill-forgets-fetched-blocks.md)
 - theft-1: [A thief who rotates first keeps a plain account (open)](theft-1-thief-who-rotates-first-keeps-the-account.md)
 - thyme-1: [A payout paid the rows that a column marked as owing](thyme-1-payout-pays-rows-that-a-column-marks-as-owing.md)
 - thyme-2: [Slow disks prevented any election](thyme-2-slow-disks-prevent-any-election.md)

@@ -159,7 +159,7 @@ impl Archive {
         Ok(())
     }
 
-    /// Fills gaps with blocks from a peer, and their links. The caller has checked them.
+    /// Durably fills gaps with blocks from a peer, and their links. The caller has checked them.
     pub fn restore(&self, blocks: Vec<(CheckedHeader, Block, Vec<u64>)>) -> io::Result<()> {
         let store = &self.shared.store;
         let (entry_writer, index_writer) = &mut *self.restorer.lock();
@@ -182,7 +182,7 @@ impl Archive {
             built.push((Arc::new(block), index));
         }
         self.fills.fetch_add(1, Ordering::SeqCst);
-        let written = store.write(index_writer, &built);
+        let written = store.write_durably(index_writer, &built);
         self.fills.fetch_add(1, Ordering::SeqCst);
         let newest = built.iter().map(|(block, _)| block.header().height).max();
         if self.awaited(newest.unwrap_or(0)).is_empty() {

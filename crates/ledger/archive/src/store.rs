@@ -27,6 +27,8 @@ pub const INDEXES: &str = "indexes";
 /// Old blocks whose header stays in memory, at about 1 KB each.
 const CACHED_HEADERS: usize = 1 << 13;
 
+type Indexed = (Arc<StoredBlock>, Bytes);
+
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
     /// The block is older than this replica's disk, or was damaged. A peer has it.
@@ -69,6 +71,8 @@ pub struct Store {
     /// For each segment that this process has written to, by id, its highest block.
     pub newest_in: Mutex<BTreeMap<u64, u64>>,
     catalog: Catalog,
+    /// The heights that a restart would find.
+    saved: Mutex<RangeSet<u64>>,
     inventory: RwLock<Inventory>,
     old: Cache<u64, Arc<StoredBlock>>,
     recent_limit: usize,
@@ -78,14 +82,16 @@ impl Store {
     pub fn open(dir: &Path, bodies: Bodies, recent_limit: usize) -> io::Result<Self> {
         let indexes = bodies.open_alike(&dir.join(INDEXES))?;
         let catalog = Catalog::open(dir)?;
+        let on_disk = catalog.load_held()?;
         Ok(Self {
             bodies,
             indexes,
             chain: ChainTree::open(&dir.join(chain::FILE))?,
             damage: Arc::default(),
             newest_in: Mutex::default(),
+            saved: Mutex::new(on_disk.clone()),
             inventory: RwLock::new(Inventory {
-                on_disk: catalog.load_held()?,
+                on_disk,
                 ..Inventory::default()
             }),
             catalog,
@@ -135,16 +141,33 @@ impl Store {
     }
 
     /// Writes blocks with their indexes. They outlast a crash once [`Self::sync`] has returned.
-    pub fn write(
-        &self,
-        writer: &mut BodyWriter,
-        blocks: &[(Arc<StoredBlock>, Bytes)],
-    ) -> io::Result<()> {
+    pub fn write(&self, writer: &mut BodyWriter, blocks: &[Indexed]) -> io::Result<()> {
+        self.list(writer, blocks).map(|()| self.hold(blocks))
+    }
+
+    /// The same for blocks that no log can make again. They outlast a crash before they count as
+    /// held, since others give up their copies on this disk's word.
+    pub fn write_durably(&self, writer: &mut BodyWriter, blocks: &[Indexed]) -> io::Result<()> {
+        self.list(writer, blocks)?;
+        let mut saved = self.saved.lock();
+        let heights = blocks.iter().map(|(block, _)| block.header().height);
+        saved.extend(heights.map(|height| height..height + 1));
+        self.catalog.save_held(&saved).map(|()| self.hold(blocks))
+    }
+
+    fn list(&self, writer: &mut BodyWriter, blocks: &[Indexed]) -> io::Result<()> {
         let indexes: Vec<_> = blocks.iter().map(|(_, index)| index).collect();
         for ((block, _), index) in blocks.iter().zip(writer.write(&indexes)?) {
             let height = block.header().height;
             self.place(height, [index]);
             self.catalog.list(height, &block.listing(index))?;
+        }
+        Ok(())
+    }
+
+    fn hold(&self, blocks: &[Indexed]) {
+        for (block, _) in blocks {
+            let height = block.header().height;
             self.old.remove(&height);
             self.inventory.write().on_disk.insert(height..height + 1);
             self.chain.extend(height, &|leaf| match leaf == height {
@@ -152,7 +175,6 @@ impl Store {
                 false => self.header_hash(leaf),
             });
         }
-        Ok(())
     }
 
     pub fn forget_before(&self, height: u64) {
@@ -164,7 +186,9 @@ impl Store {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.catalog.save_held(&self.on_disk())
+        let mut saved = self.saved.lock();
+        *saved = self.on_disk();
+        self.catalog.save_held(&saved)
     }
 
     /// Runs `read` on a block. If that meets damage, the block counts as missing from then on.

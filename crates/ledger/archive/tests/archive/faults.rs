@@ -99,6 +99,19 @@ fn blocks_that_were_out_of_reach_are_taken_back_after_a_restart() {
 }
 
 #[test]
+fn fetched_blocks_outlast_a_kill_that_comes_before_any_sync() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::new(5, [5; 8]));
+    store(&chain, dir.path(), 6..chain.end());
+    let archive = chain.open(dir.path(), ON_DISK);
+    chain.restore(&archive, 1..6);
+    assert_eq!(archive.gaps(chain.end()), []);
+    drop(archive);
+    let archive = chain.open(dir.path(), ON_DISK);
+    assert_eq!(archive.gaps(chain.end()), []);
+    chain.repair_and_compare(&archive);
+}
+
+#[test]
 fn a_slot_that_a_lost_chain_has_left_is_not_taken_back() {
     let (dir, lost) = (tempdir().unwrap(), Chain::new(5, [25; 8]));
     store(&lost, dir.path(), 1..4);
