@@ -130,3 +130,22 @@ The prediction of 710 s had assumed 306 s of builds, and they took 210 s in the 
 
 We installed 6a3cf8c6 twice, with `cargo install --path` from a clone and with `--git` from a local URL. With each program we followed the README's first payment, and the set-up page's steps for one machine and for several, on loopback addresses with a folder for the store.
 Every step gave what the page says. An earlier pass had found four files of a replica's folder missing from the set-up page. Its steps for S3 and Kubernetes were not followed.
+
+## Lint and the npm package in spare time
+
+A cold run had grown to 1,381 s. The last one with stage times spent 402 s on builds, 618 s on tests and about 260 s on the known issues. Both lanes of tests ended within 20 s of each other, so the builds were the place to look.
+
+| Change | What it takes out of the first phase |
+|---|---|
+| `check-arm --prepare` only builds | A test under QEMU that ran in both phases, and takes 198 s on two cores. It came last in a chain of packages, a toolchain and a build |
+| Clippy runs at idle priority, until the tests end | 17 CPU-minutes when last measured, or over 30 s of 32 cores |
+| So does the npm package's build, which only the last phase needs | Two builds of the wallet and a pass of Clippy, with a link that uses one core |
+
+What is left is the tests' build, which took 218 s beside a release build when the source was smaller, the wheel and the ARM library. We expect 250 to 290 s. **That is an estimate, and no whole run was timed for this section.**
+
+The idle work stays on the 18 cores of the untimed end-to-end tests, which use about 9 CPU-seconds in each 15 s. The timed tests now follow the unit tests on their lane, so they begin about 350 s into the phase, when no compiler should run.
+
+| Not chosen | Why |
+|---|---|
+| Four end-to-end tests on three cores | About 65 s by the sums, but it makes every race more likely |
+| The known issues in the side lanes' idle time | Those have 660 core-seconds left, and the cases take about 2,800 s between them |

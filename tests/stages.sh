@@ -59,6 +59,29 @@ lane() {
     fi
 }
 
+when_idle() {
+    chrt --idle --pid 0 $BASHPID
+    "$@"
+}
+
+# in_spare_time FROM TO COMMAND...: a lane that gets a core only while nothing else wants it. Only
+# `join_all` waits for it.
+yielding=()
+in_spare_time() {
+    if is_wide; then
+        spawn when_idle on_cores "$@"
+        yielding+=($!)
+    else
+        "${@:3}"
+    fi
+}
+
+join_all() {
+    running+=("${yielding[@]}")
+    yielding=()
+    join
+}
+
 # Waits for every lane, and ends the script if a stage has failed.
 running=()
 join() {
