@@ -138,7 +138,11 @@ impl World {
         let [till, clerk] = [TILL, CLERK].map(|it| seed_of(it).member_key().into());
         let shop = vec![
             owner(SHOP),
-            Role::of("till", Power::Till, till),
+            // Without one, it could refund no whole sale under the shop's fee.
+            Role {
+                daily_amount: Some(u64::MAX),
+                ..Role::of("till", Power::Till, till)
+            },
             Role {
                 daily_amount: Some(CLERKS_LIMIT),
                 ..Role::of("clerk", Power::Pay, clerk)

@@ -89,7 +89,7 @@ impl Transition<'_> {
         };
         require(has_power, Forbidden::NoPower)?;
         let mut stamps = match role.power {
-            Power::Till => self.refund_stamps(rules)?,
+            Power::Till => self.refund_stamps(rules, role)?,
             _ => self.stamps_of_refunded(rules)?,
         };
         if role.threshold > 1 && (governs || self.payments().next().is_some()) {
@@ -201,11 +201,13 @@ impl Transition<'_> {
     }
 
     /// Only its recipient can have spent a final note, so one that is spent was this account's income.
-    fn refund_stamps(&self, rules: &Rules) -> Result<Vec<Nullifier>, KernelError> {
+    fn refund_stamps(&self, rules: &Rules, till: &Role) -> Result<Vec<Nullifier>, KernelError> {
         require(
             self.ruled.refunds.len() == self.payments().count(),
             Forbidden::NoRefund,
         )?;
+        // A refund returns no fee, so each whole one costs the account. Only a daily amount bounds that.
+        let fee = self.former_fee().filter(|_| till.daily_amount.is_none());
         let mut stamps = Vec::with_capacity(self.outputs.len());
         for (refund, (note, to)) in self.ruled.refunds.iter().zip(self.payments()) {
             let sale = &refund.note;
@@ -221,6 +223,8 @@ impl Transition<'_> {
             let would_have_stamp =
                 (rules.additions).is_none_or(|it| claimed_at > it.unstamped_until);
             require(would_have_stamp, Forbidden::EarlierSale)?;
+            let kept = sale.amount - fee.map_or(0, |it| it.on(sale.amount));
+            require(note.amount <= kept, Forbidden::RefundsFee)?;
             stamps.push(sale.refund_stamp(self.genesis, refund.position));
         }
         Ok(stamps)

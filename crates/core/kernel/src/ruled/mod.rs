@@ -276,6 +276,10 @@ pub enum Forbidden {
         "the payment was claimed before the account had version 2, so its refund needs a key that may pay"
     )]
     EarlierSale,
+    #[error(
+        "a till with no daily amount refunds at most the payment less its fee: name that amount, or give the role a `daily_amount`"
+    )]
+    RefundsFee,
 }
 
 pub(crate) fn require(holds: bool, or_else: Forbidden) -> Result<(), Forbidden> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::prelude::*;
 use tally_kernel::{
     Actor, Additions, CheckedRecord, DAY_MS, Debt, Draft, Forbidden::*, KernelError, Note, Policy,
-    Recovery, RuledRecord, Rules, Sale, SealingSecret, SignedIntent, Spending, Subject, Upgrade,
+    Power, Recovery, RuledRecord, Rules, Sale, SealingSecret, SignedIntent, Spending, Subject, Upgrade,
     day_of,
 };
 use tally_protocol::{Fee, SealingKey, Supply, TierGrant, testing::key};
@@ -235,6 +235,49 @@ fn any_role_stamps_the_sale_that_it_refunds() {
         };
         assert_eq!(refund(shop.sale()).as_ref(), Ok(&tills));
         assert_eq!(refund(shop.customer.note(30)), Err(NoRefund.into()));
+    }
+}
+
+#[test]
+fn under_a_fee_only_a_till_with_a_daily_amount_refunds_more_than_the_account_kept() {
+    let under_a_fee = |is_upgraded, daily_amount| {
+        let mut shop = Shop::ruled_under_tiers();
+        if is_upgraded {
+            shop = shop.upgraded();
+        }
+        let mut policy = Policy {
+            certificate: Some(shop.certificate(OFFICER, |_| {}).into()),
+            ..shop.present_policy()
+        };
+        let till = policy.roles.iter_mut().find(|it| it.power == Power::Till);
+        till.unwrap().daily_amount = daily_amount;
+        shop.commit(shop.setting(OWNER, policy), 1).unwrap();
+        shop
+    };
+    for is_upgraded in [false, true] {
+        // The fee is 1.5%, rounded up.
+        for (amount, kept) in [(1, 0), (66, 65), (67, 65), (200, 197)] {
+            let refund = |daily_amount, refunded, knows_tiers: bool| {
+                let mut shop = under_a_fee(is_upgraded, daily_amount);
+                let sale = Note {
+                    amount,
+                    ..shop.sale()
+                };
+                let mut draft = refunding(&shop, sale, 0, refunded);
+                draft.tiers = draft.tiers.filter(|_| knows_tiers);
+                shop.commit(draft, TILL.1)
+            };
+            // A thief's wallet signs as if there were no fee, and only the prover refuses.
+            for knows_tiers in [true, false] {
+                for refunded in kept + 1..=amount {
+                    assert_eq!(refund(None, refunded, knows_tiers), forbidden(RefundsFee));
+                }
+                if kept > 0 {
+                    refund(None, kept, knows_tiers).unwrap();
+                }
+                refund(Some(amount), amount, knows_tiers).unwrap();
+            }
+        }
     }
 }
 
