@@ -1,4 +1,4 @@
-"""Bugs of release 0.4.0. With TALLY as that release, each case fails."""
+"""Bugs of earlier releases. With TALLY as 0.4.0, or as the one that a case names, it fails."""
 
 import json
 import re
@@ -10,7 +10,7 @@ from typing import Any
 
 from harness.losses import restore, resume, save
 from harness.network import DIRECT, Network
-from harness.program import TALLY, until
+from harness.program import TALLY, tally, until
 from harness.wallets import Device, issuer
 
 
@@ -131,3 +131,35 @@ async def test_a_payroll_with_a_decimal_comma_is_refused(net: Network) -> None:
         f"address,amount,memo\n{ann.address},12,50 pounds\n"
     )
     assert bank.attempt("payout", sheet, "--key=may", "--check").returncode != 0
+
+
+async def test_a_stolen_till_cannot_refund_the_shops_money_away_in_fees(net: Network) -> None:
+    """Release 0.6.0 let it."""
+    net.init(funded=0, gateways=1, dispatchers=1).start().ready()
+    bank, shop = funded(net, "shop")
+    thief, collector, till = (
+        Device(net, "thief").new(),
+        Device(net, "to").new(),
+        Device(net, "till"),
+    )
+    bank("pay", thief.address, 10_000)
+    key, file = till("member", "new"), net.scratch / "file"
+    roles = [
+        {"name": "owner", "power": "govern", "keys": ["self"]},
+        {"name": "till", "power": "till", "keys": [key["key"]]},
+    ]
+    file.write_text(json.dumps({"roles": roles}))
+    shop("policy", "set", file)
+    net.operate("tier base")
+    fee = "--fee-basis-points=150", f"--collector={collector.address}", "--sweep-at=1"
+    file.write_text(net.operate("tier issue", shop.address, "merchant", *fee))
+    shop("tier", "add", file)
+    file.write_text(tally("wallet", f"--wallet={shop.path}", "policy", "kit").stdout)
+    till("join", file, f"--network={net.client}", stdin=key["phrase"])
+
+    sale = thief("pay", shop.address, 10_000, "--return-address")["note"]
+    till("claim")
+    for amount in [], [9851]:
+        assert "less its fee" in till.attempt("refund", sale, *amount).stderr
+    till("refund", sale, 9850)
+    until(lambda: (shop.worth(), thief.worth(), collector.worth()) == (700, 9850, 150))
