@@ -1,6 +1,6 @@
 # A rolling upgrade, by the manual
 
-We followed [the steps](../docs/maintenance.md#upgrading-from-release-010) four times on one machine, from a network that
+We followed the manual's steps four times on one machine, from a network that
 release 0.1.0 made and ran. It had two each of gateways, dispatchers and provers, and timer proofs.
 
 Eight wallets paid a shop under keys without a pause, and an old `watch` claimed. Two payers were killed at random moments until the

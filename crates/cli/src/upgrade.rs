@@ -5,7 +5,7 @@ use tally_protocol::VERSION;
 
 pub const UNFINISHED: &str = "Keys that only another copy of the operator's folder knows still prove. Run `tally upgrade` in each copy, and then `tally upgrade --finish`.";
 
-pub const OLD_PROVERS: &str = "The upgrade is not finished: the network still takes proofs from provers and devices of 0.5.0, with which any account can make money from nothing. Give every server this program, the provers first, and then run `tally upgrade --finish`.";
+pub const OLD_PROVERS: &str = "The upgrade is not finished: the network still takes proofs of release 0.5.0, with which any account can make money from nothing. Give every server this program, and then run `tally upgrade --finish`.";
 
 #[derive(clap::Args)]
 pub struct Args {

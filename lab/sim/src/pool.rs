@@ -329,7 +329,6 @@ impl World {
                 name: format!("prover-{index}-{}-{}", key.0[0], key.0[1]),
                 slots: *size,
                 credential: engine.credential(),
-                follows_keys: true,
             });
             world.send_to_dispatcher(node, prover_link(index, dispatcher, number), hello);
             Ok(())

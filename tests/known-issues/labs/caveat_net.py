@@ -180,14 +180,11 @@ class Net:
 
     def upgrade(self):
         """The manual's steps, from 0.4.0."""
-        for node in list(self.running):
-            self.stop(node)
-            self.program = NEW
-            self.start(node)
-            need(
-                within(60, lambda: all(self.status(it).get("ready") for it in self.running)),
-                "the rolling restart failed",
-            )
+        nodes = list(self.running)
+        self.stop(*nodes)
+        self.program = NEW
+        self.start(*nodes)
+        need(within(60, lambda: all(self.status(it) for it in nodes)), "a node did not start")
         self.op("upgrade")
         self.op("upgrade", "--finish")
 

@@ -168,7 +168,6 @@ async fn only_a_gateway_gives_a_dispatcher_jobs_and_only_a_prover_takes_them() {
             name: "borrowed".to_owned(),
             slots: 1,
             credential: encode(&credential).into(),
-            follows_keys: true,
         }));
         let is_status =
             |it: &wire::ToGateway| matches!(it.message, Some(to_gateway::Message::Status(_)));

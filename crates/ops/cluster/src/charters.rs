@@ -147,7 +147,9 @@ impl Operator {
     /// Learns what the next charter must be made from, and fails if the ledger does not serve.
     pub(crate) async fn prepare_to_amend(&self) -> Result<()> {
         self.rules(&[]).await?;
-        self.spend_serials_of(&self.catch_up().await?)
+        let reports = self.catch_up().await?;
+        self.check_is_upgraded()?;
+        self.spend_serials_of(&reports)
     }
 
     fn charter_in(&self, rules: &Rules) -> Result<Arc<Charter>> {
@@ -264,18 +266,13 @@ impl Operator {
         let signed = async || {
             // Read first, so that the amendment is refused if the charter has changed since.
             let snapshot = self.read_snapshot().await?;
+            ensure!(snapshot.register.is_open(), "the register is not open yet");
             let Some(directive) = needed().await?.pop() else {
                 return Ok(None);
             };
-            let signed = self.sign(directive)?;
-            let changes = Vec::from_iter(signed.to_charter().map(Change::Charter));
-            Ok(Some(match self.has_register()? {
-                true => self
-                    .clerk()?
-                    .draft(&snapshot, changes, rand::random())
-                    .to_directive(),
-                false => signed,
-            }))
+            let changes = Vec::from_iter(self.sign(directive)?.to_charter().map(Change::Charter));
+            let amendment = self.clerk()?.draft(&snapshot, changes, rand::random());
+            Ok(Some(amendment.to_directive()))
         };
         self.authority()?;
         self.order_signed("change", ORDER_TIMEOUT, signed).await?;
@@ -404,7 +401,7 @@ impl Operator {
     /// Registers what only this folder knows, and tells wallets of the gateways that have been issued or revoked.
     pub async fn publish(&self) -> Result<()> {
         self.prepare_to_amend().await?;
-        self.import_if_upgraded().await?;
+        self.open_register().await?;
         self.redo_lost_charters().await
     }
 

@@ -1,11 +1,9 @@
 //! Freezing accounts, capping the supply and giving permits.
 
 use anyhow::{Result, ensure};
-use parking_lot::Mutex;
 use tally_api::pb::Rules;
 use tally_node::Role;
-use tally_protocol::{AccountId, AmendmentError, Change, Control, Controls, Directive};
-use tally_timing::unix_ms;
+use tally_protocol::{AccountId, AmendmentError, Change, Control, Directive};
 
 use crate::{Operator, directives::ORDER_TIMEOUT};
 
@@ -34,36 +32,8 @@ impl Operator {
             AmendmentError::BeyondAnOfficer
         );
         self.wait_for_ledger("control").await?;
-        match self.has_register()? {
-            true => {
-                self.amend_register_at_once("control", |_| Ok(vec![Change::Control(control)]))
-                    .await
-            }
-            false => self.order_numbered(control).await,
-        }
-    }
-
-    /// The form that replicas of release 0.4.0 read. Only this folder remembers it for a resume.
-    async fn order_numbered(&self, control: Control) -> Result<u64> {
-        let (signed, height) = (Mutex::new(None), Mutex::new(0));
-        let needed = async || {
-            let rules = self.read_rules(&[]).await?;
-            let mut signed = signed.lock();
-            let serial = match *signed {
-                Some(serial) if rules.serial < serial => serial,
-                Some(serial) if holds(&rules, control) => {
-                    self.key_record(|record| record.controls.push((serial, control)))?;
-                    *height.lock() = rules.height;
-                    return Ok(None);
-                }
-                // The ledger ignores a control that a higher serial has overtaken.
-                _ => Controls::serial_at(unix_ms()).max(rules.serial.saturating_add(1)),
-            };
-            *signed = Some(serial);
-            Ok(Some(Directive::Control { serial, control }))
-        };
-        self.order("control", ORDER_TIMEOUT, needed).await?;
-        Ok(height.into_inner())
+        self.amend_register_at_once("control", |_| Ok(vec![Change::Control(control)]))
+            .await
     }
 
     /// Those that differ from a new network's.

@@ -54,7 +54,7 @@ fn check_can_create(out: &Path) -> Result<()> {
 }
 
 impl Operator {
-    /// Registers what `draft` decides. Until the register can be opened, this folder keeps it instead.
+    /// Registers what `draft` decides. Until the network's first start, this folder keeps it instead.
     async fn enter(&self, draft: impl Fn(&Register) -> Result<Vec<Change>>) -> Result<()> {
         let is_unstarted = self.read_snapshot().await.is_err() && self.seems_unstarted()?;
         if !is_unstarted {
@@ -62,9 +62,7 @@ impl Operator {
                 .keep_trying(READ_TIMEOUT, async || self.read_served().await)
                 .await)
                 .context("nothing was issued, since only the ledger can register it")?;
-            self.import_if_upgraded().await?;
-        }
-        if self.has_register()? {
+            self.open_register().await?;
             return self.amend_register("issue", draft).await.map(drop);
         }
         let changes = draft(&self.known_register()?)?;
@@ -76,10 +74,7 @@ impl Operator {
             _ => None,
         });
         self.keep_for_import(keys.collect())?;
-        if is_unstarted {
-            Self::open(self.folder().path())?.write_opening()?;
-        }
-        Ok(())
+        Self::open(self.folder().path())?.write_opening()
     }
 
     fn name_of(&self, key: &PublicKey) -> Result<String> {

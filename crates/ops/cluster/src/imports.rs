@@ -46,16 +46,6 @@ impl Operator {
         self.amend_file(ISSUED, |issued: &mut Vec<_>| issued.extend(keys))
     }
 
-    /// Wallets are told a revoked gateway's address, after it has left the list of nodes.
-    pub(crate) fn keep_addresses_of(&self, keys: &[PublicKey]) -> Result<()> {
-        self.amend_file(ISSUED, |issued: &mut Vec<RegisteredKey>| {
-            for line in issued.iter_mut().filter(|it| keys.contains(&it.key)) {
-                let listed = || self.layout().place(line.name.parse().ok()?).ok()?.address();
-                line.address = line.address.clone().or_else(listed);
-            }
-        })
-    }
-
     pub(crate) fn with_imports(&self, mut register: Register) -> Result<Register> {
         self.import_into(&mut register)?;
         // So that `revoke` knows them.

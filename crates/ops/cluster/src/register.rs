@@ -75,7 +75,18 @@ impl Operator {
         let served = self
             .keep_trying(ORDER_TIMEOUT, async || self.read_served().await)
             .await;
-        served.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))
+        served.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))?;
+        self.check_is_upgraded()
+    }
+
+    /// Call it after a snapshot.
+    pub(crate) fn check_is_upgraded(&self) -> Result<()> {
+        ensure!(
+            !self.is_of_an_earlier_release()?,
+            "nothing was done, since the network's data is still of release 0.4.0 or earlier. Start \
+             every server with this program, and run `tally upgrade`"
+        );
+        Ok(())
     }
 
     /// Brings the cache up to a replica that serves. One that has just been emptied would pass for a

@@ -86,32 +86,18 @@ impl Operator {
             drafted.lock().clone_from(&changes);
             Ok(changes)
         };
-        let height = match self.has_register()? {
-            true => {
-                // An amendment can lose every race to a stolen officer's, and a bare revocation has none.
-                if let Ok(changes) = draft(&self.cached_register()?) {
-                    self.revoke_bare(&keys_in(&changes)).await?;
-                }
-                // They may tell what the name stands for.
-                self.try_to_order_the_lost().await;
-                self.amend_register_at_once("revocation", draft).await?
-            }
-            false => {
-                self.revoke_unregistered(&keys_in(&draft(&Register::default())?))
-                    .await?
-            }
-        };
+        // An amendment can lose every race to a stolen officer's, and a bare revocation has none.
+        if let Ok(changes) = draft(&self.cached_register()?) {
+            self.revoke_bare(&keys_in(&changes)).await?;
+        }
+        // They may tell what the name stands for.
+        self.try_to_order_the_lost().await;
+        let height = self.amend_register_at_once("revocation", draft).await?;
         let changes = drafted.into_inner();
         let _lock = self.lock()?;
         (self.save_layout(|layout| layout.follow_changes(&changes)))
             .context("the revocation holds")?;
         Ok((height, keys_in(&changes)))
-    }
-
-    /// The form that replicas of release 0.4.0 read.
-    async fn revoke_unregistered(&self, keys: &[PublicKey]) -> Result<u64> {
-        self.keep_addresses_of(keys)?;
-        self.revoke_bare(keys).await
     }
 
     /// The notary may miss it, so this folder remembers it for a resume too.

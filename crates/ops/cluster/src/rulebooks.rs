@@ -61,9 +61,7 @@ impl Operator {
     pub(crate) async fn check_tiers_can_change(&self) -> Result<()> {
         let is_officer = self.folder().config.role == Role::Officer;
         ensure!(!is_officer, AmendmentError::BeyondAnOfficer);
-        self.wait_for_ledger("rulebook").await?;
-        ensure!(self.has_register()?, UNOPENED);
-        Ok(())
+        self.wait_for_ledger("rulebook").await
     }
 
     /// Orders a rulebook with what `change` makes of the tiers, and returns a height at which it holds.

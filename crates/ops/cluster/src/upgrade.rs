@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tally_node::{FirstStart, Role, amendments};
-use tally_protocol::{Amendment, Change, Drafted, PublicKey, RELEASE, Register};
+use tally_protocol::{
+    Amendment, Change, Drafted, OLDEST_SERVER_RELEASE, PublicKey, RELEASE, Register,
+};
 
 use crate::{NodeReport, Operator};
 
@@ -57,19 +59,10 @@ impl Operator {
     /// Opens the register if need be, and gives it all that only this folder knows.
     pub async fn open_register(&self) -> Result<()> {
         self.snapshot().await?;
-        self.check_can_open().await?;
-        self.import_unchecked().await
-    }
-
-    /// The same, but it does nothing while servers of release 0.4.0 may run. Call it after a snapshot.
-    pub(crate) async fn import_if_upgraded(&self) -> Result<()> {
-        match self.check_can_open().await {
-            Ok(()) => self.import_unchecked().await,
-            Err(_) => Ok(()),
+        // An import into an open register changes no release, and so need not wait for a rolling upgrade.
+        if self.is_of_an_earlier_release()? {
+            self.check_releases().await?;
         }
-    }
-
-    async fn import_unchecked(&self) -> Result<()> {
         let mut earlier = Vec::new();
         // The notary keeps only amendments, and a backup may be from before these directives.
         if self.cached_register()?.keys().is_empty() {
@@ -169,17 +162,14 @@ impl Operator {
         let least = self.cached_register()?.least_release();
         for NodeReport { node, status, .. } in reports.iter().filter(|it| it.has_answered()) {
             ensure!(
+                status.release >= OLDEST_SERVER_RELEASE,
+                "{node} runs an older program than 0.{OLDEST_SERVER_RELEASE}.0, which cannot run beside \
+                 this one. Upgrade to that release first, or stop every node and start them all with this one"
+            );
+            ensure!(
                 status.release >= least,
                 "{node} runs an older program, which the network refuses: restart it with this one"
             );
-        }
-        Ok(())
-    }
-
-    /// An import into an open register changes no release, and so need not wait for a rolling upgrade.
-    async fn check_can_open(&self) -> Result<()> {
-        if self.is_of_an_earlier_release()? {
-            self.check_releases().await?;
         }
         Ok(())
     }

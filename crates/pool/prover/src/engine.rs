@@ -160,16 +160,13 @@ impl Engine {
     }
 
     /// Fails if the rulebook has a rule that this program's kernel could not apply.
-    /// A dispatcher of release 0.5.0 names no chain.
-    pub(crate) fn follow_rulebook(&self, chain: Option<u64>, rulebook: &[u8]) -> Result<()> {
+    pub(crate) fn follow_rulebook(&self, chain: u64, rulebook: &[u8]) -> Result<()> {
         let (told, mut newest) = (decode("rulebook", rulebook)?, self.chain.lock());
-        match chain.unwrap_or(*newest) {
-            chain if chain > *newest => {
-                *newest = chain;
-                self.keyring.replace_rulebook(told);
-            }
-            chain if chain == *newest => self.keyring.follow_rulebook(told),
-            _ => {}
+        if chain > *newest {
+            *newest = chain;
+            self.keyring.replace_rulebook(told);
+        } else if chain == *newest {
+            self.keyring.follow_rulebook(told);
         }
         Ok(())
     }
@@ -278,13 +275,7 @@ fn the_rulebook_of_a_later_chain_holds_whatever_its_serial() {
         ProveMode::Burn,
     )
     .unwrap();
-    for (chain, serial, in_force) in [
-        (Some(0), 3, 3),
-        (Some(7), 1, 1),
-        (Some(0), 3, 1),
-        (None, 2, 2),
-        (Some(7), 1, 2),
-    ] {
+    for (chain, serial, in_force) in [(0, 3, 3), (7, 1, 1), (0, 3, 1), (7, 2, 2), (7, 1, 2)] {
         let told = encode(&Rulebook {
             serial,
             ..Rulebook::FIRST

@@ -283,12 +283,11 @@ impl Node {
             name: self.name.clone(),
             slots: self.setup.slots,
             credential: credential.clone(),
-            follows_keys: true,
             release: tally_protocol::RELEASE.into(),
         };
         sender.send(from_prover::Message::Hello(hello).into())?;
         self.state.lock().outboxes.insert(link, sender);
-        let mut chain = None;
+        let mut chain = 0;
         let link_ends = exchange(stream, &mut outbox, |messages: &mut Vec<ToProver>| {
             // After a pause, its first round of proofs would otherwise be wasted.
             let is_void = |it: &ToProver| matches!(it.message, Some(Message::Void(_)));
@@ -308,7 +307,7 @@ impl Node {
                     Message::Echo(echo) => self.with(|slots, _| slots.handle_echo(link, echo)),
                     Message::Dispatcher(address) => self.discovery.hear_of(address),
                     Message::Charter(charter) => self.setup.engine.follow(&charter)?,
-                    Message::Chain(named) => chain = Some(named),
+                    Message::Chain(named) => chain = named,
                     Message::Rulebook(rulebook) => {
                         self.setup.engine.follow_rulebook(chain, &rulebook)?
                     }

@@ -62,14 +62,20 @@ async fn finishing_shuts_out_the_older_provers_and_gateways() {
     let network = Network::start_at_release_5().await;
     let prover = network.folder(Peer::prover(0)).unwrap();
     let credential = prover.credential().unwrap();
-    let older = join(&network, credential, 5).await.unwrap();
+    assert!(join(&network, credential, 5).await.is_none());
+    let older = join(&network, credential, 6).await.unwrap();
     let gateway = network.folder(Peer::gateway(0)).unwrap();
     let mut replica = ReplicaClient::new(gateway.replica_channels().unwrap().remove(0));
-    let request = FollowRequest {
-        release: 5,
+    let request = |release| FollowRequest {
+        release,
         ..FollowRequest::default()
     };
-    let mut feed = replica.follow(request).await.unwrap().into_inner();
+    let refusal = replica.follow(request(5)).await.unwrap_err();
+    assert!(
+        refusal.message().contains("needs release 0.6.0"),
+        "{refusal}"
+    );
+    let mut feed = replica.follow(request(6)).await.unwrap().into_inner();
 
     tally(network.dir(), "upgrade").await.success();
     let finish = async || tally(network.dir(), "upgrade --finish").await;
@@ -82,7 +88,7 @@ async fn finishing_shuts_out_the_older_provers_and_gateways() {
     eventually("it is gone", finishes).await;
     assert_eq!(least_release(&network).await, RELEASE);
     assert!(!status_names_the_hole(&network).await);
-    let is_refused = async || join(&network, credential, 5).await.is_none().then_some(());
+    let is_refused = async || join(&network, credential, 6).await.is_none().then_some(());
     eventually("the dispatcher has heard", is_refused).await;
     let end = tokio::spawn(async move {
         loop {
@@ -101,7 +107,7 @@ async fn finishing_asks_every_node_though_the_register_is_open() {
     let mut finish = "upgrade --finish".to_owned();
     for node in [Peer::replica(2), Peer::gateway(1)] {
         let mut status = network.status(node).await.unwrap();
-        status.release = 5;
+        status.release = 6;
         let older = pose_as(&network, node, status).await;
         (tally(network.dir(), &finish).await).fails_with(&format!("{node} runs an older program"));
         drop(older);
@@ -119,7 +125,7 @@ async fn a_node_below_the_least_release_fails_the_status_and_every_import() {
     let (network, gateway) = (Network::start().await, Peer::gateway(1));
     assert_eq!(least_release(&network).await, RELEASE);
     let mut status = network.status(gateway).await.unwrap();
-    status.release = 5;
+    status.release = 6;
     let _older = pose_as(&network, gateway, status).await;
     for command in ["status", "upgrade", "upgrade --finish"] {
         (tally(network.dir(), command).await).fails_with("gateway-1 runs an older program");

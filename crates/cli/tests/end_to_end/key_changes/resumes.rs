@@ -4,11 +4,15 @@ use futures::future::join_all;
 use tally_api::pb::{GetDiskRequest, Loss, restore_client::RestoreClient};
 use tally_cluster::Operator;
 use tally_node::{ClientFile, Peer};
+use tally_protocol::Control;
 use tally_recovery::{Phase, Report};
 use tokio::net::TcpListener;
 use tonic::{Code, transport::Channel};
 
-use super::register::{lose, tally};
+use super::{
+    register::{lose, tally},
+    upgrades::control_as_release_4,
+};
 use crate::{
     harness::{Network, copy_of_operator, eventually, settle},
     replicas::rollbacks::wait_until_notarized,
@@ -112,9 +116,9 @@ async fn an_account_that_was_thawed_before_the_register_opened_pays_after_a_resu
     let network = Network::start_unopened().await;
     let (thawed, other) = (network.account(), network.account());
     let give = async |order: String| _ = tally(network.dir(), &order).await.success();
-    give(format!("control freeze {}", thawed.id())).await;
+    control_as_release_4(&network, Control::Freeze(thawed.id())).await;
     lose(&network, async || {
-        give(format!("control unfreeze {}", thawed.id())).await;
+        control_as_release_4(&network, Control::Unfreeze(thawed.id())).await;
         network.operator().open_register().await.unwrap();
         give(format!("control freeze {}", other.id())).await;
     })

@@ -3,11 +3,13 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use tally_cluster::Operator;
+use tally_cluster::{Operator, Orderer};
 use tally_dispatch::{dial::Dialer, frames::exchange};
 use tally_node::{CertifiedKey, Peer, files};
 use tally_pool_link::wire::{FromProver, Hello, ToProver, from_prover::Message, to_prover};
-use tally_protocol::{Credential, Grant, RELEASE, Register, encode};
+use tally_protocol::{
+    Control, Controls, Credential, Directive, Entry, Grant, RELEASE, Register, encode,
+};
 use tokio::sync::mpsc::unbounded_channel;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -16,7 +18,7 @@ use super::{
     pose_as,
     register::{lose, proves, tally},
 };
-use crate::harness::{Network, copy_of_operator, eventually, free_ports};
+use crate::harness::{Network, PATIENCE, copy_of_operator, eventually, free_ports};
 
 /// Writes a key into this copy's own list, as release 0.4.0 did.
 fn issue_unregistered(folder: &Path, name: &str, grant: Grant) -> CertifiedKey {
@@ -26,6 +28,69 @@ fn issue_unregistered(folder: &Path, name: &str, grant: Grant) -> CertifiedKey {
     lines.push(json!({ "name": name, "grant": grant, "key": key.credential.key }));
     files::write_json(&path, &lines).unwrap();
     key
+}
+
+/// Orders a directive outside any amendment, and has the folder remember it, as release 0.4.0 did.
+async fn order_as_release_4(
+    network: &Network,
+    directive: Directive,
+    file: &str,
+    list: &str,
+    line: Value,
+) {
+    let operator = network.operator();
+    let entry = Entry::Directive(operator.sign(directive).unwrap()).to_bytes();
+    let orderer = Orderer::new(operator.folder().replica_channels().unwrap());
+    orderer.order(entry, PATIENCE).await.unwrap();
+    let path = operator.folder().path().join(file);
+    let mut record = files::read_json(&path).unwrap_or(json!({ "restored_ms": 0 }));
+    let earlier = record[list].as_array().cloned().unwrap_or_default();
+    record[list] = [earlier, vec![line]].concat().into();
+    files::write_json(&path, &record).unwrap();
+}
+
+pub(super) async fn control_as_release_4(network: &Network, control: Control) {
+    let shown = async || network.operator().rules(&[]).await.unwrap().serial;
+    let serial = Controls::serial_at(tally_timing::unix_ms()).max(shown().await + 1);
+    let directive = Directive::Control { serial, control };
+    order_as_release_4(
+        network,
+        directive,
+        "keys.json",
+        "controls",
+        json!((serial, control)),
+    )
+    .await;
+    eventually("it holds", async || (shown().await == serial).then_some(())).await;
+}
+
+async fn revoke_as_release_4(network: &Network, name: &str) {
+    let operator = network.operator();
+    let key = (operator.known_register().unwrap().keys_of(name).next())
+        .unwrap()
+        .key;
+    order_as_release_4(
+        network,
+        Directive::Revoke(key),
+        "directives.json",
+        "revoked",
+        json!(key),
+    )
+    .await;
+    let holds = async || {
+        operator
+            .revoked()
+            .await
+            .ok()?
+            .1
+            .contains(&key)
+            .then_some(())
+    };
+    eventually("it holds", holds).await;
+    let path = operator.folder().path().join("nodes.json");
+    let mut nodes: Vec<Value> = files::read_json(&path).unwrap();
+    nodes.retain(|it| it["node"] != name);
+    files::write_json(&path, &nodes).unwrap();
 }
 
 /// Joins the first dispatcher, if it is welcome. The task ends with the link.
@@ -41,7 +106,6 @@ pub(super) async fn join(
         name: "unlisted".to_owned(),
         slots: 1,
         credential: encode(&credential).into(),
-        follows_keys: true,
         release: release.into(),
     };
     let (greet, mut greeted) = unbounded_channel();
@@ -75,8 +139,8 @@ async fn an_import_revokes_no_key_and_brings_back_no_node() {
     let [spare, second] = [(); 2].map(|()| copy_of_operator(network.dir()));
     let [_, live] =
         [network.dir(), second.path()].map(|it| issue_unregistered(it, "prover-2", Grant::Prover));
-    for command in ["revoke prover-2", "revoke gateway-1"] {
-        credential(network.dir(), command).await.success();
+    for name in ["prover-2", "gateway-1"] {
+        revoke_as_release_4(&network, name).await;
     }
     network.kill(Peer::gateway(1));
     for folder in [spare.path(), network.dir(), second.path()] {
@@ -177,19 +241,31 @@ async fn every_copy_is_imported_and_a_name_then_covers_the_keys_of_all() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn while_a_replica_may_be_older_orders_take_the_form_that_it_reads() {
+async fn while_a_replica_may_be_older_every_order_is_refused_and_names_the_step() {
     let (network, replica) = (Network::start_unopened().await, Peer::replica(2));
+    let account = network.account().id();
+    control_as_release_4(&network, Control::Freeze(account)).await;
+    revoke_as_release_4(&network, "prover-0").await;
     let mut status = network.status(replica).await.unwrap();
     status.release = 0;
     let older = pose_as(&network, replica, status).await;
-    let account = network.account().id();
-    for command in [
-        &format!("control freeze {account}"),
-        &format!("credential {}", issue("gateway")),
-        "credential revoke gateway-0",
-        "credential replace monitor",
+    for (command, step) in [
+        (
+            &*format!("control unfreeze {account}"),
+            "run `tally upgrade`",
+        ),
+        ("credential revoke gateway-0", "run `tally upgrade`"),
+        ("credential replace monitor", "run `tally upgrade`"),
+        (
+            &format!("credential {}", issue("gateway")),
+            "restart every server",
+        ),
+        (
+            "status",
+            "Upgrade to that release first, or stop every node",
+        ),
     ] {
-        tally(network.dir(), command).await.success();
+        tally(network.dir(), command).await.fails_with(step);
     }
     for command in ["upgrade", "upgrade --without replica-2"] {
         tally(network.dir(), command)
@@ -207,15 +283,9 @@ async fn while_a_replica_may_be_older_orders_take_the_form_that_it_reads() {
         .await
         .success();
     let register = network.operator().snapshot().await.unwrap().register;
-    assert!(is_gone(&register, "gateway-0") && register.nodes().contains_key("gateway-2"));
+    assert!(is_gone(&register, "prover-0") && register.nodes().contains_key("gateway-0"));
     assert!(register.controls().frozen.contains(&account));
-    let charter = register.charter().unwrap();
-    assert!(charter.has_retired("gateway-0", 0) && charter.has_retired("monitor-0", 0));
-    assert_eq!(
-        [charter.added_gateways.len(), charter.former_gateways.len()],
-        [1, 1]
-    );
-    assert!(!charter.former_gateways[0].address.is_empty());
+    assert!(!register.nodes().contains_key("gateway-2") && register.charter().is_none());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -247,7 +317,7 @@ async fn an_older_prover_holds_up_the_upgrade_and_is_turned_away_after_it() {
         .unwrap()
         .credential()
         .unwrap();
-    let older = join(&network, credential, 0).await.unwrap();
+    let older = join(&network, credential, 6).await.unwrap();
     tally(network.dir(), "upgrade")
         .await
         .fails_with("at dispatcher-0 runs an older program");
@@ -261,7 +331,7 @@ async fn an_older_prover_holds_up_the_upgrade_and_is_turned_away_after_it() {
             .then_some(())
     };
     eventually("it is gone", upgrade).await;
-    let is_refused = async || join(&network, credential, 0).await.is_none().then_some(());
+    let is_refused = async || join(&network, credential, 6).await.is_none().then_some(());
     eventually("the dispatcher has heard", is_refused).await;
     assert!(join(&network, credential, RELEASE).await.is_some());
 
@@ -284,12 +354,9 @@ async fn a_restore_from_before_the_upgrade_keeps_what_was_ordered_on_both_sides_
     let network = Network::start_unopened().await;
     let old = copy_of_operator(network.dir());
     let orders = async || {
-        for command in [
-            "credential revoke prover-0",
-            "control ceiling 5",
-            "upgrade --finish",
-            "control permits on",
-        ] {
+        revoke_as_release_4(&network, "prover-0").await;
+        control_as_release_4(&network, Control::Ceiling(Some(5))).await;
+        for command in ["upgrade --finish", "control permits on"] {
             tally(network.dir(), command).await.success();
         }
     };
@@ -312,9 +379,8 @@ async fn a_restore_from_before_the_upgrade_keeps_what_was_ordered_on_both_sides_
 async fn before_the_upgrade_a_resume_orders_again_what_its_own_folder_has_ordered() {
     let network = Network::start_unopened().await;
     let orders = async || {
-        for command in ["credential revoke prover-0", "control ceiling 5"] {
-            tally(network.dir(), command).await.success();
-        }
+        revoke_as_release_4(&network, "prover-0").await;
+        control_as_release_4(&network, Control::Ceiling(Some(5))).await;
     };
     lose(&network, orders).await;
     tally(network.dir(), "backup resume").await.success();

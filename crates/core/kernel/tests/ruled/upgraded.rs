@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::prelude::*;
 use tally_kernel::{
     Actor, Additions, CheckedRecord, DAY_MS, Debt, Draft, Forbidden::*, KernelError, Note, Policy,
-    Power, Recovery, RuledRecord, Rules, Sale, SealingSecret, SignedIntent, Spending, Subject, Upgrade,
-    day_of,
+    Power, Recovery, RuledRecord, Rules, Sale, SealingSecret, SignedIntent, Spending, Subject,
+    Upgrade, day_of,
 };
 use tally_protocol::{Fee, SealingKey, Supply, TierGrant, testing::key};
 

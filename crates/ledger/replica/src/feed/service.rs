@@ -38,6 +38,7 @@ struct Subscriber {
 impl Subscriber {
     fn check_release(&self) -> Result<(), Status> {
         let least = self.driver.tip.borrow().view.register().least_release();
+        let least = least.max(tally_protocol::OLDEST_SERVER_RELEASE);
         match self.release.is_some_and(|it| it < least.into()) {
             true => Err(Status::failed_precondition(
                 ApplyError::Outdated(least).to_string(),

@@ -43,9 +43,7 @@ impl Operator {
             Ok(())
         })
         .await?;
-        if self.has_register()? {
-            self.amend_register("change", |_| Ok(Vec::new())).await?;
-        }
+        self.amend_register("change", |_| Ok(Vec::new())).await?;
         let mut register = self.snapshot().await?.register;
         // The replica that has answered may be a block behind.
         if let Some(charter) = self.keyring().charter() {

@@ -289,7 +289,7 @@ impl Operator {
         self.write_client_file()?;
         self.lift_again().await?;
         // The notary lacks whatever this has ordered outside an amendment.
-        self.import_if_upgraded().await?;
+        self.open_register().await?;
         for key in others {
             self.revoke(*key).await?;
         }
@@ -313,7 +313,7 @@ impl Operator {
     /// it ignores the numbered ones. So this lifts again what a lost numbered control had lifted.
     async fn lift_again(&self) -> Result<()> {
         let mut numbered = self.read_key_record()?.controls;
-        if numbered.is_empty() || !self.has_register()? {
+        if numbered.is_empty() {
             return Ok(());
         }
         numbered.sort_by_key(|it| it.0);

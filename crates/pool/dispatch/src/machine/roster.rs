@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tally_pool_link::wire::{self, from_prover::Message, to_prover};
 use tally_protocol::{
-    Credential, Grant, Hash, Intent, PublicKey, Reference, Requirements, Transaction, decode,
+    Credential, Grant, Hash, Intent, OLDEST_SERVER_RELEASE, PublicKey, Reference, Requirements,
+    Transaction, decode,
 };
 use tally_timing::HICCUP;
 
@@ -320,7 +321,11 @@ impl Dispatcher {
             REVOKED
         } else if self.requirements.lacks(&credential.key) {
             UNREGISTERED
-        } else if release < self.requirements.least_release.into() {
+        } else if release
+            < OLDEST_SERVER_RELEASE
+                .max(self.requirements.least_release)
+                .into()
+        {
             OUTDATED
         } else if let Some((_, why)) = self.barred.get(&name) {
             why

@@ -29,7 +29,6 @@ pub fn hello(prover: LinkId, slots: u32) -> wire::FromProver {
         name: format!("node-{prover}"),
         slots,
         credential: encode(&NETWORK.certify(Grant::Prover, &key(1))).into(),
-        follows_keys: true,
     };
     Message::Hello(hello).into()
 }

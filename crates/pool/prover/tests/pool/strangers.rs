@@ -84,7 +84,6 @@ impl HandMadeProver {
             name: "hand-made".to_owned(),
             slots: 1,
             credential: encode(&network.chain.certify(grant, &key(PROVER_KEY))).into(),
-            follows_keys: true,
         };
         let offer = wire::Offer {
             serving: Some(0),
