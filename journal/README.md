@@ -263,6 +263,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Outages at the full peak, measured honestly](outage-runs.md)
 - [Running clusters on one machine](local-clusters.md)
 - [CI in lanes](fast-ci.md)
+- [Servers run only beside 0.6.0](only-from-0.6.md)
 - [A rolling upgrade, by the manual](rolling-upgrade-run.md)
 - [Old against new on a quiet machine](against-447d41e.md)
 - [Reading the servers after the rewrite](server-review.md)
@@ -283,6 +284,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The stairs at full size, with one gate and with reservations](stairs-with-a-gate.md)
 - [The ledger as lines of JSON](export.md)
 - [Testing the gate, the wallets' silence and open blocks](testing-the-gate.md)
+- [Tests changed with the end of earlier upgrades, and with tansy-2](changed-tests-0.7-mender.md)
 - [Tests changed after a trial of CI for 0.7](changed-tests-0.7-ci.md)
 - [The country's evening, with one gate and with reservations](country-with-a-gate.md)
 - [Trying to lose an accepted payment](testing-reservations.md)

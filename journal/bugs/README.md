@@ -677,7 +677,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - surge-7: [Later jobs passed accepted chains that had moved](surge-7-later-jobs-pass-chains-that-have-moved.md)
 - surge-8: [Long chains were promised more than their share could prove](surge-8-long-chains-are-promised-too-much.md)
 - tansy-1: [Provers refused an honest `tier add` of a wallet of 0.5.0](tansy-1-provers-refuse-an-old-wallets-tier-add.md)
-- tansy-2: [Under a fee, a stolen till could empty the account](tansy-2-stolen-till-empties-the-account-through-fees.md)
+- tansy-2: [Under a fee, a stolen till could empty the account (in part)](tansy-2-stolen-till-empties-the-account-through-fees.md)
 - teller-1: [A keyless `pay --again` that was cut off and run again paid twice](teller-1-repeat-of-a-cut-off-again-pays-twice.md)
 - teller-2: [After a change of rulebook, a device that proves for itself waited for the pool](teller-2-new-rulebook-stops-a-device-from-proving.md)
 - teller-3: [One pause during a proof made a running wallet stop proving on the device](teller-3-one-pause-in-a-proof-ends-proving-on-the-device.md)
