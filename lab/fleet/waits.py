@@ -2,6 +2,7 @@
 
 import csv
 import math
+from collections.abc import Iterable
 from itertools import product
 from pathlib import Path
 from statistics import NormalDist
@@ -33,16 +34,27 @@ def mean(rates: dict[str, float], histogram: str) -> float | None:
     return rates.get(f"{name}_sum{brace}{labels}", 0) / count * 1000 if count else None
 
 
-def of_cold_taps(path: Path, begin: int, end: int) -> dict[str, Buckets]:
-    """From waits.csv, by the kind of phone. A tap that was never paid waits for ever."""
-    kinds: dict[str, Buckets] = {}
+def of_taps(path: Path, begin: int, end: int) -> dict[str, dict[str, Buckets]]:
+    """From waits.csv or notices.csv, by the kind of phone and then by the generator's part.
+
+    A tap that was never paid waits for ever.
+    """
+    kinds: dict[str, dict[str, Buckets]] = {}
     with path.open(newline="") as file:
         for row in csv.DictReader(file):
             if begin <= int(row["second"]) < end:
                 wait = float(row["wait_ms"] or math.inf)
-                buckets = kinds.setdefault(row["phones"], {})
+                buckets = kinds.setdefault(row["phones"], {}).setdefault(row["part"], {})
                 buckets[wait, wait] = buckets.get((wait, wait), 0) + int(row["count"])
     return kinds
+
+
+def together(parts: Iterable[Buckets]) -> Buckets:
+    total: Buckets = {}
+    for buckets in parts:
+        for bounds, count in buckets.items():
+            total[bounds] = total.get(bounds, 0) + count
+    return total
 
 
 def least(rtt_ms: list[float], majority_ms: float) -> Buckets:

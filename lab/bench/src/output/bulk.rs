@@ -1,6 +1,4 @@
-//! The bulk's waits beside the real wallets', and `waits.csv`.
-
-use std::collections::BTreeMap;
+//! The bulk's waits beside the real wallets'.
 
 use serde::Serialize;
 
@@ -10,7 +8,6 @@ use super::{Tap, waits::Waits};
 const TOLERANCE: f64 = 0.02;
 const TOLERANCE_MS: f64 = 10.0;
 const DEVIATIONS: f64 = 3.0;
-const STEP_MS: u32 = 5;
 
 #[derive(Debug, Clone, Serialize)]
 pub struct Bulk {
@@ -52,32 +49,6 @@ fn agree(bulk: &Waits, real: &[f64]) -> bool {
         under <= count * share + chance && not_over >= count * share - chance
     };
     !real.is_empty() && holds((0.5, bulk.p50_ms)) && holds((0.99, bulk.p99_ms))
-}
-
-/// So many of one second's cold taps waited up to `wait_ms`, and longer than a step less.
-#[derive(Serialize)]
-pub(super) struct WaitCount {
-    second: u32,
-    phones: &'static str,
-    wait_ms: Option<u32>,
-    count: u32,
-}
-
-pub(super) fn wait_counts(taps: &[Tap]) -> Vec<WaitCount> {
-    let mut counts = BTreeMap::<_, u32>::new();
-    for tap in taps.iter().filter(|it| it.has_only(Some("cold"))) {
-        let wait = (tap.row.receipt).map(|at| at.saturating_sub(tap.at).next_multiple_of(STEP_MS));
-        *counts
-            .entry((tap.at / 1000, tap.is_real, wait))
-            .or_default() += 1;
-    }
-    let row = |((second, is_real, wait_ms), count)| WaitCount {
-        second,
-        phones: if is_real { "real" } else { "bulk" },
-        wait_ms,
-        count,
-    };
-    counts.into_iter().map(row).collect()
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! The files that a run leaves behind.
 
 mod bulk;
+mod counts;
 mod report;
 mod summary;
 mod tables;
@@ -51,7 +52,7 @@ impl Run<'_> {
                 || {
                     rayon::join(
                         || tables::write_payments(&dir.join("payments.csv"), self, &taps),
-                        || bulk::wait_counts(&taps),
+                        || counts::receipts(self, &taps),
                     )
                 },
             );
@@ -68,6 +69,8 @@ impl Run<'_> {
             tables::write_rows(&dir.join("gateways.csv"), &tables::gateways(self))?;
             tables::write_rows(&dir.join("calls.csv"), &calls)?;
             tables::write_rows(&dir.join("waits.csv"), &waits)?;
+            let notices = counts::notices(self, &taps, summary.busiest_server);
+            tables::write_rows(&dir.join("notices.csv"), &notices)?;
             fs::write(
                 dir.join("report.html"),
                 report::render(self, &taps, &seconds, &summary),
