@@ -166,7 +166,9 @@ impl<C: Caller> Gateway<C> {
             let distance = (self.offers.target())
                 .map_or(Duration::ZERO, |it| self.replicas.distance_to_log(it));
             (self.jobs.admission).stored_all_but(now, self.offers.unstored(), distance);
-            self.jobs.log_queue.stored_all_but(self.offers.unstored());
+            self.jobs
+                .log_queue
+                .stored_all_but(now, self.offers.unstored());
             let others = grant
                 .others_delay_ms
                 .map(|ms| Duration::from_millis(ms.into()));

@@ -7,7 +7,7 @@ use prefetch_index::prefetch_index;
 use tally_api::{Cause, Refusal};
 use tally_pool_link::{self as pool, COMMIT_MARGIN, Command, Start};
 use tally_proof::Batcher;
-use tally_protocol::{Batch, MAX_BATCH_BYTES, Rejection};
+use tally_protocol::{Batch, LIFETIME_BLOCKS, MAX_BATCH_BYTES, Rejection};
 use tally_timing::PROOF;
 
 use super::{
@@ -387,6 +387,13 @@ impl<C: Caller> Jobs<C> {
         batcher: &Batcher,
     ) -> Option<Bytes> {
         let most = MAX_BATCH_BYTES - Batch::FIXED_BYTES;
+        let (room, lateness) = (
+            room.min(self.log_queue.room(out.now)),
+            self.log_queue.lateness(out.now),
+        );
+        if room == 0 {
+            return None;
+        }
         let (room, mut bytes, mut batch) =
             (room.clamp(SMALLEST_FULL_BATCH_BYTES, most), 0, Vec::new());
         while let Some(id) = self.to_send.peek(out.now, spare.saturating_sub(bytes)) {
@@ -407,6 +414,9 @@ impl<C: Caller> Jobs<C> {
                 self.end(chain, out, id, Ending::Decided);
             } else if spoiled(chain, job).is_some() {
                 self.marked.push_back(id);
+            } else if lateness.is_some_and(|it| would_expire(chain, job, it)) {
+                self.totals.proved_again += 1;
+                self.start_again(out, id, None);
             } else {
                 batch.push(id);
                 fetch_for_batch(job);
@@ -472,6 +482,14 @@ pub(super) fn spoiled<C>(chain: &ChainView, job: &Job<C>) -> Option<Refusal> {
     }
     let is_revoked = chain.refuses(proved.prover());
     is_revoked.then(|| Refusal::new(Cause::RevokedKey, Rejection::RevokedProver))
+}
+
+/// Whether the pool's proof may grow too old on a way that takes so long. The first in a long queue mostly would.
+fn would_expire<C>(chain: &ChainView, job: &Job<C>, way: Duration) -> bool {
+    let blocks = 2 * way.as_millis() as u64 / u64::from(chain.tip().interval_ms).max(1);
+    let arrives = chain.height() + blocks.min(LIFETIME_BLOCKS / 2);
+    let is_old = |it: &Proof| arrives >= it.reference.height + LIFETIME_BLOCKS;
+    job.witness().is_some() && job.proof().is_some_and(is_old)
 }
 
 /// Asks the processor for what the batch will copy, which no cache of this core holds.

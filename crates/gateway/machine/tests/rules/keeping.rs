@@ -436,3 +436,26 @@ fn an_accepted_payment_passes_a_queue_for_the_log_that_forms_afterwards() {
     world.run(4000);
     assert!(world.ledger.height_of(&payment).is_some() && world.figures().jobs > 1000);
 }
+
+#[test]
+fn accepted_payments_all_commit_over_a_link_that_narrows_and_can_still_carry_them() {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_secs(8);
+    let mut accept = |account| {
+        let payroll = world.changed(&world.paying(&world.first(account)), |it| {
+            it.outputs = vec![it.outputs[0].clone(); 100];
+            it.deadline = world.clock_ms() + 60_000;
+        });
+        let phone = world.prove(&payroll);
+        world.run(15);
+        (payroll, phone)
+    };
+    let (payrolls, phones): (Vec<_>, Vec<_>) = (0..300).map(&mut accept).unzip();
+    world.run(GRANT_MS);
+    assert!(phones.iter().all(|it| it.is_accepted()));
+    // The link needs about 30 s for them, which is four lives of a proof.
+    (world.pool.wait, world.log_time) = (Duration::ZERO, Duration::from_micros(8));
+    world.run(60_000);
+    let paid = payrolls.iter().filter_map(|it| world.ledger.height_of(it));
+    assert_eq!(paid.count(), payrolls.len());
+}
