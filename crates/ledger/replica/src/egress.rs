@@ -66,11 +66,12 @@ impl Egress {
         self.pacer.as_ref().map(work).unwrap_or_default()
     }
 
+    /// Passes if the pacer is in use, since the reader that holds it may be waiting for a core.
     pub fn steer(&self, steer: impl FnOnce(&mut Pacer, Duration)) {
-        self.with(|pacer, now| {
-            steer(pacer, now);
+        if let Some(mut pacer) = self.pacer.as_ref().and_then(Mutex::try_lock) {
+            steer(&mut pacer, self.began.elapsed());
             self.rate.set(pacer.rate() as i64);
-        });
+        }
     }
 
     /// Whether a newcomer may be sent at once.

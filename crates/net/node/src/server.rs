@@ -212,11 +212,6 @@ fn take_sessions<H: Handler>(handler: Arc<H>, datagram_key: Option<SealingKey>) 
         let room_wanted = connection.room_wanted.clone();
         let session = serve::serve_session(handler.clone(), limits, datagram_key, connection);
         let (session, stopped) = (Box::pin(session), stopped.clone());
-        // Only a public port has a datagram key.
-        if datagram_key.is_none() {
-            threads::home().spawn(stopped.run_until_cancelled_owned(threads::movable(session)));
-            return None;
-        }
         let serving = async move {
             tokio::select! {
                 _ = session => {}

@@ -2,8 +2,8 @@
 //!
 //! Waking a thread, and moving a message between two cores' caches, cost more than most messages
 //! do. So these tasks share one thread for as long as it keeps up, and it works in turns while it is
-//! busy. When it falls behind, those that are [`movable`] go to the process's other threads. A public
-//! port's tasks run [`at_door`], and leave sooner, for threads that wake as the load needs them. See
+//! busy. When it falls behind, those that are [`movable`] go to the process's other threads. Sessions
+//! run [`at_door`], and leave sooner, for threads that wake as the load needs them. See
 //! `journal/home-thread.md`.
 
 mod load;
@@ -36,6 +36,9 @@ use self::{
     load::{Load, SAMPLE},
     rota::Rota,
 };
+
+/// Such a thread gets a ninth of what another does, where they share a core. See `journal/reads-give-way.md`.
+const GIVING_WAY: i32 = 10;
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
 
@@ -71,7 +74,7 @@ pub fn start(turn: Duration) -> io::Result<()> {
     Ok(())
 }
 
-/// How many doors a public port has: three for every four cores. The first call starts a thread for each.
+/// How many doors a port has: three for every four cores. The first call starts a thread for each.
 pub fn doors() -> io::Result<usize> {
     let Some(threads) = THREADS.get() else {
         return Ok(1);
@@ -82,6 +85,28 @@ pub fn doors() -> io::Result<usize> {
         _ = threads.doors.set(doors.collect::<io::Result<_>>()?);
     }
     Ok(threads.doors.wait().len())
+}
+
+/// Has the calling thread give way to the process's others whenever cores are short.
+/// Only Linux keeps a priority for each thread.
+pub fn give_way() {
+    use rustix::process::{getpid, getpriority_process, setpriority_process};
+    if cfg!(target_os = "linux")
+        && let Ok(usual) = getpriority_process(Some(getpid()))
+    {
+        _ = setpriority_process(None, usual + GIVING_WAY);
+    }
+}
+
+/// For a server whose sessions bring only work that can wait: home and the doors [`give_way`].
+pub fn give_way_at_doors() -> io::Result<()> {
+    doors()?;
+    if let Some(threads) = THREADS.get() {
+        for taker in threads.doors.wait().iter().chain([&threads.home]) {
+            taker.runtime.spawn(async { give_way() });
+        }
+    }
+    Ok(())
 }
 
 /// The runtime that has a door at present, or the current one in a process with no home thread.
@@ -254,7 +279,7 @@ impl Threads {
         );
         let shown = crate::metrics::gauge(
             "door_threads_awake",
-            "Threads that serve the public port beside the home thread",
+            "Threads that serve sessions beside the home thread",
         );
         let (mut rota, mut probe) = (None, Probe::default());
         for probed in (0..usize::MAX).cycle() {
