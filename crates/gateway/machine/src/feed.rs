@@ -6,16 +6,22 @@
 use std::time::Instant;
 
 use tally_api::pb::Opening;
+use tally_health::{Health, Policy};
 use tally_protocol::Run;
 
 use crate::{
     Caller, Output, StreamId,
     limits::{
         LATE_SLICE, LONGEST_BLOCK, LONGEST_PROBATION, MOVING_A_WATCH, NAMING_A_WATCH, PROBATION,
-        PROBE_PERIOD, ROW_WAIT, SILENCE, TICK,
+        PROBE_PERIOD, REPLICA_POLICY, ROW_WAIT, SILENCE, TICK,
     },
     outbox::Outbox,
     replicas::Replicas,
+};
+
+const SETTLING: Policy = Policy {
+    longest_rest: LONGEST_PROBATION,
+    ..REPLICA_POLICY
 };
 
 #[derive(Clone, Copy)]
@@ -36,16 +42,15 @@ pub(crate) struct Feed {
     open_at: Instant,
     /// Moves the choice on from a replica whose stream failed.
     failures: usize,
-    /// After a failure it stays where it is until then.
-    settled_until: Instant,
-    /// When its replica was last the one that an even spread gives it.
+    /// After a failure it stays where it is for a rest, which is longer each time.
+    settling: Health<Instant>,
+    /// When its replica was last the one that an even spread gives it, or was well and only resting.
     last_even: Instant,
     /// When no replica served. Probes then come back one by one, and its own may be the last.
     last_outage: Instant,
     /// This gateway's, which spreads the feeds.
     index: usize,
     run: Run,
-    leader: Option<usize>,
 }
 
 impl Feed {
@@ -56,12 +61,11 @@ impl Feed {
             has_moved: false,
             open_at: now,
             failures: 0,
-            settled_until: now,
+            settling: Health::default(),
             last_even: now,
             last_outage: now,
             index: index as usize,
             run,
-            leader: None,
         }
     }
 
@@ -83,8 +87,7 @@ impl Feed {
         (self.stream(stream).map(|open| open.bytes_came = None)).is_some()
     }
 
-    pub fn block_came(&mut self, now: Instant, leader: Option<u32>) {
-        self.leader = leader.map(|it| it as usize).or(self.leader);
+    pub fn block_came(&mut self, now: Instant) {
         (self.last_level, self.failures, self.has_moved) = (now, 0, false);
     }
 
@@ -124,7 +127,7 @@ impl Feed {
             // The block after an outage is large, and a busy server is slow to begin sending it.
             _ if self.failures > 0 => LONGEST_BLOCK,
             // It leaves once waiting has cost as much as a move would, but not twice in a row.
-            Some(it) if now >= self.settled_until => {
+            Some(it) if !self.settling.is_resting(now) => {
                 SILENCE.min(LATE_SLICE + replicas.delay_to(it) + NAMING_A_WATCH * watches)
             }
             _ => SILENCE,
@@ -135,21 +138,17 @@ impl Feed {
             self.failures += 1;
         }
         if self.failures > 0 {
-            self.settled_until = now + LONGEST_PROBATION;
+            self.settling.fail(now, &SETTLING);
         }
-        // The leader's link carries every body twice already.
-        let mut choices = replicas.nearest().to_vec();
-        if choices.len() > 1 {
-            choices.retain(|it| Some(*it) != self.leader);
-        }
-        let best = choices[self.index % choices.len()];
-        if self.source().is_none_or(|it| it == best) {
+        let best = replicas.nearest()[self.index % replicas.nearest().len()];
+        let only_rests = |it| replicas.is_well(it) && !replicas.is_usable(it);
+        if self.source().is_none_or(|it| it == best || only_rests(it)) {
             self.last_even = now;
         }
         // A move names every watch again, so one that only evens the spread waits in proportion.
         let moving = MOVING_A_WATCH * watches;
         // All of a replica's gateways see one slow probe, and their moves would slow the next replica.
-        // So while its slices come, many watches wait to see whether it is well after its probation.
+        // So while its slices come, many watches leave only a replica that stays slow.
         let is_patient =
             now < self.last_even + 2 * (2 * moving).min(PROBATION) && now < progress + LATE_SLICE;
         let may_stay = |it: usize| {
@@ -157,14 +156,15 @@ impl Feed {
                 || (is_patient && replicas.serves(it) && !replicas.is_usable(it))
                 || now < self.last_outage + 2 * PROBE_PERIOD
                 || (now < self.last_even + moving && replicas.is_usable(it))
-                || (now < self.settled_until && replicas.is_usable(it))
+                || (self.settling.is_resting(now) && replicas.is_usable(it))
                 || (self.has_moved && replicas.serves(it))
         };
         if self.source().is_some_and(may_stay) || now < self.open_at {
             return;
         }
-        let first = usable.iter().position(|it| *it == best).unwrap_or(0);
-        let replica = usable[(first + self.failures) % usable.len()];
+        let others = usable.iter().copied().filter(|it| *it != best);
+        let mut in_turn = [best].into_iter().chain(others);
+        let replica = in_turn.nth(self.failures % usable.len()).unwrap_or(best);
         let stream = out.new_stream();
         let opening = out.watches.open(
             now,

@@ -59,6 +59,8 @@ struct Replica {
     distance: Distance,
     /// Blocks that it lacked at its last answer, summed while it keeps lacking some.
     lag: u64,
+    /// At present it is current, and about as quick as the best.
+    is_well: bool,
     health: Health<Instant>,
     last_sample: Duration,
     /// When a probe last took far longer than the one before, as when a packet is lost.
@@ -76,6 +78,7 @@ impl Replica {
             delay: Duration::ZERO,
             distance: Distance::default(),
             lag: 0,
+            is_well: false,
             health: Health::default(),
             last_sample: LONGEST_SAMPLE,
             last_spike: None,
@@ -137,8 +140,11 @@ pub(crate) struct Replicas {
     /// Those to use, best first. Empty only if none serves.
     usable: Vec<usize>,
     in_zone: Vec<usize>,
-    /// The usable ones of this gateway's zone, or else the closest. In order of index.
+    /// Where reads and the feed go: the usable ones of this gateway's zone, or else the closest, but
+    /// for a [spared](Self::spared) leader. In order of index.
     nearest: Vec<usize>,
+    /// By the last block.
+    leader: Option<usize>,
     /// What spikes add to the mean round trip, while the links to all replicas have them.
     spikes: Duration,
     is_lossy: bool,
@@ -185,6 +191,28 @@ impl Replicas {
 
     pub fn is_usable(&self, replica: usize) -> bool {
         self.usable.contains(&replica)
+    }
+
+    /// It may still be resting from a slow probe.
+    pub fn is_well(&self, replica: usize) -> bool {
+        self.all[replica].is_well
+    }
+
+    pub fn leader_is(&mut self, leader: Option<u32>) {
+        self.leader = leader.map(|it| it as usize).or(self.leader);
+    }
+
+    /// Every payment waits for the leader's cores and link, so it is spared while a neighbour serves.
+    /// That holds through the neighbour's slow spells, when its load would make the leader slow too.
+    fn spared(&self) -> Option<usize> {
+        let leader = self.leader.filter(|it| *it < self.count())?;
+        let distance = |it: usize| self.all[it].distance.round_trip();
+        let is_as_near = |it: usize| match self.in_zone.contains(&leader) {
+            true => self.in_zone.contains(&it),
+            false => distance(it) <= distance(leader) + ZONE_ROUND_TRIP,
+        };
+        let mut others = (0..self.count()).filter(|it| *it != leader);
+        (others.any(|it| self.serves(it) && is_as_near(it))).then_some(leader)
     }
 
     /// It may be behind, or have no leader, but no probe to it is overdue.
@@ -354,7 +382,9 @@ impl Replicas {
         let best = delays.map(|it| it.slowness(now)).min().unwrap_or_default();
         self.usable.clear();
         for (index, replica) in self.all.iter_mut().enumerate() {
-            if counts(replica) && replica.slowness(now) <= REPLICA_MARGIN.limit(best) {
+            replica.is_well =
+                counts(replica) && replica.slowness(now) <= REPLICA_MARGIN.limit(best);
+            if replica.is_well {
                 self.usable.push(index);
             } else {
                 replica.health.fail(now, &REPLICA_POLICY);
@@ -364,11 +394,13 @@ impl Replicas {
         if self.usable.iter().any(is_trusted) {
             self.usable.retain(is_trusted);
         }
+        let spared = self.spared().filter(|_| self.usable.len() > 1);
         self.nearest.clone_from(&self.usable);
-        if self.usable.iter().any(|it| self.in_zone.contains(it)) {
+        self.nearest.retain(|it| Some(*it) != spared);
+        if self.nearest.iter().any(|it| self.in_zone.contains(it)) {
             self.nearest.retain(|it| self.in_zone.contains(it));
         }
-        self.usable.sort_by_key(|index| self.all[*index].delay);
+        (self.usable).sort_by_key(|it| (Some(*it) == spared, self.all[*it].delay));
         self.mirrors.judge(now);
         let distance = |index: &usize| self.all[*index].distance.round_trip();
         let closest = self.nearest.iter().map(distance).min().unwrap_or_default();

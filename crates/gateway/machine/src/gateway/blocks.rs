@@ -178,7 +178,8 @@ impl<C: Caller> Gateway<C> {
             };
             self.is_asking_for_paths = out.ask(ITSELF, call.at_least(height), Purpose::Paths);
         }
-        self.feed.block_came(now, block.leader);
+        self.feed.block_came(now);
+        self.replicas.leader_is(block.leader);
         self.offers.leader_is(now, block.leader);
         self.fitness
             .block_came(now, foreign > 0, self.offers.stuck_since());

@@ -1,6 +1,8 @@
 //! Distance is neither a fault nor a queue.
 
+use tally_api::Call;
 use tally_gateway_machine::Config;
+use tally_protocol::Tag;
 
 use crate::{
     overload::{offer, refused},
@@ -28,6 +30,87 @@ fn batches_go_straight_to_a_far_leader_and_the_feed_comes_from_the_closest_repli
     world.replicas[1].is_cut = true;
     world.run(3000);
     assert_eq!(routes(&world), (Some(0), Some(0)));
+}
+
+/// Replicas 0 and 1 are in the gateway's zone, and 2 is 30 ms away.
+fn two_near(leader: usize, index: u32) -> World {
+    let mut world = World::new();
+    world.replicas[2].delay = 30 * MS;
+    world.change_leader(leader);
+    world.restart_with(Config {
+        index,
+        near_replicas: vec![0, 1],
+        ..config(&world.ledger.network, 2)
+    });
+    world.run(5000);
+    world
+}
+
+#[test]
+fn the_leader_gets_no_read_and_no_feed_while_its_neighbour_serves_even_slowly() {
+    let mut world = two_near(0, 0);
+    let places = |world: &mut World| {
+        world.run(3000);
+        world.replicas.iter_mut().for_each(|it| it.reads = 0);
+        for block in 0..20 {
+            let _phone = world.call(Call::BlockPath { block });
+            world.run(103);
+        }
+        let reads = [0, 1, 2].map(|it| world.replicas[it].reads);
+        (reads, world.figures().feed_from)
+    };
+    assert_eq!(places(&mut world), ([0, 20, 0], Some(1)));
+    world.replicas[1].delay = 80 * MS;
+    assert_eq!(places(&mut world), ([0, 0, 20], Some(2)));
+    world.replicas[1].is_cut = true;
+    world.run(3000);
+    assert_eq!(places(&mut world), ([20, 0, 0], Some(0)));
+}
+
+#[test]
+fn a_feed_whose_slices_stop_goes_to_the_other_near_replica() {
+    for index in [0, 1] {
+        let mut world = two_near(2, index);
+        let source = world.figures().feed_from.unwrap();
+        world.stalled_cutter = Some(source);
+        world.run(1500);
+        assert_eq!(world.figures().feed_from, Some(1 - source));
+    }
+}
+
+#[test]
+fn a_feed_soon_returns_from_afar_and_tries_a_replica_that_keeps_failing_ever_less() {
+    let mut world = three_regions();
+    world.stalled_cutter = Some(1);
+    world.run(1500);
+    assert_eq!(world.figures().feed_from, Some(0));
+    world.stalled_cutter = None;
+    world.run(2500);
+    assert_eq!(world.figures().feed_from, Some(1));
+    world.stalled_cutter = Some(1);
+    let before = world.follows;
+    world.run(60_000);
+    assert!(world.follows - before <= 2 * 6);
+}
+
+#[test]
+fn many_watches_stay_with_a_replica_whose_probes_are_slow_now_and_then() {
+    let mut world = two_near(0, 0);
+    let listen = |tag: u64| Call::Notes {
+        tag: Tag(tag.to_le_bytes()),
+        from_position: 0,
+        limit: 1,
+        wait_ms: 3_600_000,
+    };
+    let _listeners = Vec::from_iter((0..20_000).map(|tag| world.call(listen(tag))));
+    world.run(1000);
+    let before = world.follows;
+    for step in 0..150 {
+        world.replicas[1].delay = 100 * MS * u32::from(step % 15 < 3);
+        world.submit(&world.first(step + 1));
+        world.run(100);
+    }
+    assert_eq!(world.follows, before);
 }
 
 #[test]
