@@ -179,6 +179,9 @@ impl Replica {
             own,
             ..
         } = self.attesting.own[&header.height];
+        if self.serves(now) {
+            (self.health.slowness).handle_judged(now - block.closed.seen_at);
+        }
         self.follow_reservations(now, &block.view);
         if block.has_amendment() {
             self.follow_register(&block.view);

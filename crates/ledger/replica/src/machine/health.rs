@@ -32,7 +32,7 @@ pub struct Health {
     /// The last one that the owner was given.
     issued: Permit,
     freshness: Freshness,
-    slowness: Slowness,
+    pub slowness: Slowness,
     probes: BTreeMap<u32, Probe>,
     look_at: Duration,
     was_serving: bool,
@@ -143,6 +143,7 @@ impl Replica {
                 .filter(|_| self.timeline.needs_outage()),
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
             distance_us: own.distance.as_micros() as u64,
+            judging_us: own.judging.map(|it| it.as_micros() as u64),
             resting: own.is_resting,
             padding: Default::default(),
         }
@@ -182,6 +183,7 @@ impl Replica {
         let report = PeerReport {
             delays: Delays(delays_us.map(Duration::from_micros)),
             distance: Duration::from_micros(answer.distance_us),
+            judging: answer.judging_us.map(Duration::from_micros),
             is_serving: answer.serving_tip.is_some(),
             is_resting: answer.resting,
         };
@@ -327,7 +329,7 @@ impl Replica {
         self.serves(now) && self.log.leader.is_some() && !self.lead.awaits_upgrade
     }
 
-    fn serves(&self, now: Duration) -> bool {
+    pub(super) fn serves(&self, now: Duration) -> bool {
         self.health.permit.check(now).is_ok()
     }
 
@@ -348,18 +350,18 @@ impl Replica {
         if mem::replace(&mut health.was_slow, verdict.is_some()) != verdict.is_some() {
             self.outputs.push_back(Output::Slow(verdict.is_some()));
         }
-        if let Some((_, delay, by)) = verdict.filter(|_| self.log.leading)
+        if self.log.leading
             && let Some(successor) = health.slowness.poll_successor(now)
         {
-            tracing::warn!(successor, ?by, "handing over the lead, since {delay}");
-            self.outputs.push_back(Output::PassLead(successor));
-        } else if self.log.leading
-            && let Some(successor) = health.slowness.poll_nearer(now)
-        {
-            tracing::info!(
-                successor,
-                "handing over the lead to a replica that is nearer to a majority"
-            );
+            let own = health.slowness.own_report();
+            match verdict {
+                Some((_, delay, by)) => {
+                    tracing::warn!(successor, ?by, ?own.judging, "handing over the lead, since {delay}")
+                }
+                None => {
+                    tracing::info!(successor, ?own.distance, ?own.judging, "handing over the lead to a replica that is better placed")
+                }
+            }
             self.outputs.push_back(Output::PassLead(successor));
         }
     }

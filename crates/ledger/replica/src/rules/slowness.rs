@@ -3,8 +3,9 @@
 //! Each replica measures its own delays and hears the others'. One is slow only if a majority does
 //! far better at the same thing, for a while. So nobody is slow when everybody is.
 //!
-//! A replica in a far region is not slow, since each link is judged against its own distance. But
-//! every commit waits for the leader's majority, so the lead moves to where that is nearest.
+//! The lead goes to a well follower that has been clearly better for long enough. While the ledger is
+//! calm, a nearer majority or cores to spare make it better, and a slow leader hands over at once. While it
+//! is busy a hand-over is dear, so only a fault counts, and it must last. See `journal/where-the-lead-sits.md`.
 
 use std::{collections::BTreeMap, ops::Index, time::Duration};
 
@@ -24,16 +25,20 @@ const POLICY: Policy = Policy {
     longest_rest: RETRY_PAUSE.saturating_mul(15 * 32),
 };
 /// A hand-over holds up about one block, which is worth it for a majority that is this much nearer.
-const NEARER: Margin = Margin {
+const CLEAR_GAIN: Margin = Margin {
     eighths: 9,
     slack: ZONE_ROUND_TRIP,
 };
-/// The nearer replica must have been well for this long, by when a region that has returned has
-/// taken back its gateways' load.
-const PLACEMENT: Policy = Policy {
+/// By then a region that has returned has taken back its gateways' load. A fault of several hiccups'
+/// length needs that many times less.
+const LASTING: Policy = Policy {
     slow_after: RESTART,
     ..POLICY
 };
+/// The ledger is busy while most replicas need longer after a close: a sixth of a block's interval.
+const BUSY: Duration = HICCUP.checked_div(5).unwrap();
+/// That time is averaged over two seconds.
+const JUDGED_BLOCKS: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
 pub enum Delay {
@@ -99,6 +104,8 @@ pub struct PeerReport {
     pub delays: Delays,
     /// The part of [`Delay::Link`] that its links take at their best.
     pub distance: Duration,
+    /// Its recent mean time from a block's close to its verdicts.
+    pub judging: Option<Duration>,
     pub is_serving: bool,
     pub is_resting: bool,
 }
@@ -109,10 +116,26 @@ impl PeerReport {
         self.delays[delay].saturating_sub(distance)
     }
 
+    /// What a shortage of cores would add at a peak, which is four times the load. All judge the same
+    /// blocks, so it shows against the `usual` time long before it matters.
+    fn starvation(&self, usual: Option<Duration>) -> Duration {
+        let beyond = |(own, usual): (Duration, Duration)| 4 * own.saturating_sub(usual * 3 / 2);
+        self.judging.zip(usual).map(beyond).unwrap_or_default()
+    }
+
     /// Both at best and at present, so that neither a leader's load nor a limping link moves the lead.
-    fn is_nearer_than(&self, other: &Self) -> bool {
-        NEARER.is_exceeded(other.distance, [self.distance])
-            && NEARER.is_exceeded(other.delays[Delay::Link], [self.delays[Delay::Link]])
+    fn is_better_placed_than(&self, other: &Self, usual: Option<Duration>) -> bool {
+        let ways: [fn(&Self) -> Duration; 2] = [|it| it.distance, |it| it.delays[Delay::Link]];
+        ways.iter().all(|way| {
+            let cost = |it: &Self| way(it) + it.starvation(usual);
+            CLEAR_GAIN.is_exceeded(cost(other), [cost(self)])
+        })
+    }
+
+    /// The lowest is the best successor. Delays pass, so they count for less than its place does.
+    fn rank(&self, usual: Option<Duration>) -> Duration {
+        let delays: Duration = Delay::ALL.into_iter().map(|it| self.excess(it)).sum();
+        self.distance + self.starvation(usual) + delays / 8
     }
 }
 
@@ -123,6 +146,7 @@ pub struct Slowness {
     replicas: BTreeMap<u32, Replica>,
     looked_at: Option<Duration>,
     led_at: Option<Duration>,
+    judging: Option<Duration>,
     can_shed: bool,
     /// The present one, or the last.
     rest: Option<Rest<Duration>>,
@@ -144,13 +168,17 @@ struct Replica {
     /// The last look showed it slow.
     is_shown_slow: bool,
     verdict: Option<Delay>,
-    /// That it is well, and nearer to a majority than this replica is.
-    nearness: Evidence,
+    /// That it would lead better than this replica does.
+    gain: Evidence,
 }
 
 impl Replica {
     fn is_well(&self, report: &PeerReport) -> bool {
         self.worse_at.or(self.verdict).is_none() && report.is_serving
+    }
+
+    fn answers(&self, now: Duration) -> bool {
+        (self.asked_at).is_none_or(|at| now < at + self.distance.round_trip() + HICCUP)
     }
 }
 
@@ -162,6 +190,7 @@ impl Slowness {
             replicas: (0..replicas).map(|it| (it, Replica::default())).collect(),
             looked_at: None,
             led_at: None,
+            judging: None,
             can_shed: false,
             rest: None,
         }
@@ -207,16 +236,17 @@ impl Slowness {
         let passed = (now - self.looked_at.replace(now).unwrap_or(now)).min(HICCUP);
         let late = passed.saturating_sub(LOOK_EVERY);
         let paused = (3 * self.own_report().delays[Delay::Paused] + late) / 4;
-        let (round_trip, distance) = self.way_to_majority(now);
+        let (round_trip, distance) = self.of_majority(|peer| {
+            let known = peer.round_trip.max(peer.asked_at.map(|at| now - at));
+            (known.unwrap_or(SLOWEST_ANSWER), peer.distance.round_trip())
+        });
+        let large = self.of_majority(|peer| {
+            (peer.large_round_trip).max(now - peer.large_asked_at.unwrap_or(now))
+        });
         let own = PeerReport {
-            delays: Delays([
-                disk,
-                paused,
-                round_trip,
-                behind,
-                self.large_way_to_majority(now),
-            ]),
+            delays: Delays([disk, paused, round_trip, behind, large]),
             distance,
+            judging: self.judging,
             is_serving: serves,
             is_resting: self.rest.is_some_and(|rest| now < rest.until),
         };
@@ -264,43 +294,48 @@ impl Slowness {
         self.can_shed = can_shed;
     }
 
-    /// For the leader, after a look: the follower to hand over to, if it should.
-    pub fn poll_successor(&mut self, now: Duration) -> Option<u32> {
-        let (me, own) = (&self.replicas[&self.me], self.own_report());
-        let delay = me.worse_at.filter(|_| me.is_shown_slow)?;
-        if self.can_shed && !matches!(delay, Delay::Disk | Delay::Paused) {
-            return None;
-        }
-        let is_urgent = own.delays[delay] > STALL / 2;
-        let is_well = |(index, report): &(u32, PeerReport)| {
-            delay.is_far_worse(&own, report)
-                && self.replicas[index].is_well(report)
-                && (is_urgent || !report.is_resting)
-        };
-        let total = |(_, report): &(u32, PeerReport)| report.delays.0.iter().sum::<Duration>();
-        let (successor, _) = self.reports(now).filter(is_well).min_by_key(total)?;
-        self.rest = Some(Rest::after(self.rest, now, &POLICY));
-        Some(successor)
+    /// This replica applied a block so long after it learnt of the close.
+    pub fn handle_judged(&mut self, took: Duration) {
+        let mean = self.judging.unwrap_or_default() * (JUDGED_BLOCKS - 1);
+        self.judging = Some((mean + took.min(2 * HICCUP)) / JUDGED_BLOCKS);
     }
 
-    /// For the leader, after each look: the follower at which commits would be quickest, if not here.
-    /// Only an unbroken time as leader counts, or the lead would go back to one that has just failed.
-    pub fn poll_nearer(&mut self, now: Duration) -> Option<u32> {
-        let passed = self.led_at.replace(now).map(|at| now - at);
-        let Some(passed) = passed.filter(|it| *it < READING_LIFE) else {
-            (self.replicas.values_mut()).for_each(|it| it.nearness = Evidence::default());
-            return None;
-        };
+    /// For the leader, after each look: the follower to hand over to, if it should.
+    pub fn poll_successor(&mut self, now: Duration) -> Option<u32> {
+        // Only an unbroken time as leader counts, or the lead would go back to one that has just failed.
+        let passed = (self.led_at.replace(now).map(|at| now - at)).filter(|it| *it < READING_LIFE);
         let (own, reports) = (self.own_report(), BTreeMap::from_iter(self.reports(now)));
-        let nearer = self.replicas.iter_mut().filter_map(|(index, replica)| {
-            let patience = replica.distance.round_trip() + HICCUP;
-            let answers = replica.asked_at.is_none_or(|at| now < at + patience);
-            let is_fit = |it: &&PeerReport| answers && replica.is_well(it) && !it.is_resting;
-            let report = (reports.get(index).filter(is_fit)).filter(|it| it.is_nearer_than(&own));
-            let is_shown = (replica.nearness).observe(&PLACEMENT, report.is_some(), passed);
-            is_shown.then_some((report?.distance, *index))
+        let mut judging = Vec::from_iter(reports.values().filter_map(|it| it.judging));
+        judging.sort_unstable();
+        let usual = (judging.len() >= self.majority).then(|| judging[(judging.len() - 1) / 2]);
+        let is_calm = usual <= Some(BUSY);
+        let me = &self.replicas[&self.me];
+        let is_own = |it: &Delay| !self.can_shed || matches!(it, Delay::Disk | Delay::Paused);
+        let fault = me.worse_at.filter(|it| me.is_shown_slow && is_own(it));
+        let is_urgent = fault.is_some_and(|it| own.delays[it] > STALL / 2);
+
+        let due = self.replicas.iter_mut().filter_map(|(index, replica)| {
+            let is_fit = |it: &&PeerReport| replica.is_well(it) && (is_urgent || !it.is_resting);
+            let report = reports.get(index).filter(is_fit);
+            let cured = fault.filter(|delay| report.is_some_and(|it| delay.is_far_worse(&own, it)));
+            let is_better = cured.is_some()
+                || (is_calm && replica.answers(now))
+                    && report.is_some_and(|it| it.is_better_placed_than(&own, usual));
+            let weight = cured.map_or(1.0, |it| own.excess(it).div_duration_f32(HICCUP).max(1.0));
+            let has_lasted = match passed {
+                Some(passed) => (replica.gain).observe(&LASTING, is_better, passed.mul_f32(weight)),
+                None => {
+                    replica.gain = Evidence::default();
+                    false
+                }
+            };
+            let is_due = has_lasted || (cured.is_some() && (is_calm || is_urgent));
+            is_due.then_some((report?.rank(usual), *index))
         });
-        let (_, successor) = nearer.min()?;
+        let (_, successor) = due.min()?;
+        if fault.is_some() || !own.starvation(usual).is_zero() {
+            self.rest = Some(Rest::after(self.rest, now, &POLICY));
+        }
         // A hand-over that fails is then not repeated at once.
         self.led_at = None;
         Some(successor)
@@ -315,29 +350,12 @@ impl Slowness {
         })
     }
 
-    /// The round trip to the peer that completes the quickest majority, and that peer's distance.
-    fn way_to_majority(&self, now: Duration) -> (Duration, Duration) {
+    /// The measure of the peer that completes the best majority.
+    fn of_majority<T: Ord>(&self, measure: impl Fn(&Replica) -> T) -> T {
         let peers = self.replicas.iter().filter(|(index, _)| **index != self.me);
-        let known = |peer: &Replica| peer.round_trip.max(peer.asked_at.map(|at| now - at));
-        let mut trips: Vec<_> = peers
-            .map(|(_, peer)| {
-                (
-                    known(peer).unwrap_or(SLOWEST_ANSWER),
-                    peer.distance.round_trip(),
-                )
-            })
-            .collect();
-        trips.sort_unstable();
-        trips[self.majority - 2]
-    }
-
-    fn large_way_to_majority(&self, now: Duration) -> Duration {
-        let peers = self.replicas.iter().filter(|(index, _)| **index != self.me);
-        let mut trips = Vec::from_iter(peers.map(|(_, peer)| {
-            (peer.large_round_trip).max(now - peer.large_asked_at.unwrap_or(now))
-        }));
-        trips.sort_unstable();
-        trips[self.majority - 2]
+        let mut all = Vec::from_iter(peers.map(|(_, peer)| measure(peer)));
+        all.sort_unstable();
+        all.swap_remove(self.majority - 2)
     }
 
     fn replica(&mut self, index: u32) -> &mut Replica {

@@ -14,6 +14,8 @@ struct Ailment {
     /// Added to each of its round trips.
     link_ms: u64,
     drops_large_packets: bool,
+    /// What a block takes it after the close.
+    judging_ms: u64,
 }
 
 const WELL: Ailment = Ailment {
@@ -21,6 +23,7 @@ const WELL: Ailment = Ailment {
     disk_ms: 0,
     link_ms: 0,
     drops_large_packets: false,
+    judging_ms: 7,
 };
 const ONSET: u64 = 5000;
 
@@ -107,13 +110,14 @@ fn run_in_regions(
                     _ => {}
                 }
             }
+            if now % 125 == 0 {
+                replicas[me].handle_judged(ms(ailments[me].judging_ms));
+            }
             if ms(now) >= next_look[me] {
                 next_look[me] = ms(now) + LOOK_EVERY;
                 replicas[me].handle_look(ms(now), ms(ailments[me].disk_ms), ms(0), true);
                 if me == leader
-                    && let Some(successor) = replicas[me]
-                        .poll_successor(ms(now))
-                        .or_else(|| replicas[me].poll_nearer(ms(now)))
+                    && let Some(successor) = replicas[me].poll_successor(ms(now))
                 {
                     leader = successor as usize;
                     hand_overs.push((now, leader));
@@ -256,7 +260,7 @@ fn a_new_leader_does_not_hand_back_to_the_nearer_one_that_has_just_stopped() {
         }
         far.handle_look(ms(now + 70), ms(0), ms(0), true);
         if now >= 19_900 {
-            assert_eq!(far.poll_nearer(ms(now + 70)), None, "at {now} ms");
+            assert_eq!(far.poll_successor(ms(now + 70)), None, "at {now} ms");
         }
     }
 }
@@ -303,4 +307,88 @@ fn a_leader_whose_link_is_late_hands_over_only_once_it_has_nothing_left_to_shed(
         first_hand_over = first_hand_over.or(leader.poll_successor(ms(now)).map(|_| now));
     }
     assert_eq!((first_hand_over, leader.lateness()), (Some(2000), ms(175)));
+}
+
+const COUNTRY: [u64; 3] = [30, 50, 70];
+
+fn judging(judging_ms: u64) -> Ailment {
+    Ailment { judging_ms, ..WELL }
+}
+
+#[test]
+fn a_starved_leader_hands_over_in_calm_to_a_near_replica_with_cores_to_spare() {
+    let ail = |_, replica: usize, _| judging([19, 18, 5, 7, 7][replica]);
+    let (hand_overs, slow) = run_in_regions(COUNTRY, 5, 120_000, ail);
+    assert!(
+        matches!(hand_overs[..], [(10_000..15_000, 3 | 4)]),
+        "{hand_overs:?}"
+    );
+    assert_eq!(slow, []);
+    let a_little = |_, replica, _| judging(if replica == 0 { 13 } else { 7 });
+    assert_eq!(run_in_regions(COUNTRY, 5, 120_000, a_little).0, []);
+}
+
+#[test]
+fn a_lead_that_starves_its_holder_soon_stops_moving() {
+    let (hand_overs, _) = run(3, 600_000, |_, _, leads| {
+        judging(if leads { 19 } else { 7 })
+    });
+    assert!((3..=16).contains(&hand_overs.len()), "{hand_overs:?}");
+}
+
+/// A minute of load from 20 s, in which all are late in spells of a second or two, and the leader most.
+fn spike(seed: u64, judging_ms: [u64; 2]) -> Vec<(u64, usize)> {
+    let (rng, mut spells) = (&mut ChaCha8Rng::seed_from_u64(seed), [(0, 0); 5]);
+    let ail = |now, replica: usize, leads| {
+        let (link_ms, ends) = &mut spells[replica];
+        if now >= *ends {
+            let most = if leads && rng.random_bool(0.3) {
+                160
+            } else {
+                20
+            };
+            (*link_ms, *ends) = (rng.random_range(..most), now + rng.random_range(500..2000));
+        }
+        match now {
+            20_000..80_000 => Ailment {
+                link_ms: *link_ms * (now - 20_000).min(5000) / 5000,
+                ..judging(judging_ms[usize::from(leads)])
+            },
+            _ => WELL,
+        }
+    };
+    run_in_regions(COUNTRY, 5, 100_000, ail).0
+}
+
+#[test]
+fn a_spike_moves_no_lead_although_the_same_delays_would_in_calm() {
+    for seed in 0..8 {
+        assert_eq!(spike(seed, [45, 140]), [], "{seed}");
+        assert_ne!(spike(seed, [7, 7]), [], "{seed}");
+    }
+}
+
+#[test]
+fn a_fault_moves_the_lead_in_a_spike_too_the_sooner_the_worse_it_is() {
+    for (link_ms, within) in [(200, 7000), (500, 4000), (1500, 2000)] {
+        let ail = |now, replica, _| Ailment {
+            link_ms: link_ms * u64::from(replica == 0 && now >= ONSET),
+            ..judging(45)
+        };
+        let (hand_overs, _) = run_in_regions(COUNTRY, 5, 30_000, ail);
+        println!("{link_ms} ms: {hand_overs:?}");
+        assert!(
+            matches!(hand_overs[..], [(at, to)] if at < ONSET + within && to != 2),
+            "{link_ms}: {hand_overs:?}"
+        );
+    }
+}
+
+#[test]
+fn a_region_that_returns_and_is_no_nearer_leaves_the_lead_alone() {
+    let ail = |now, replica, _| Ailment {
+        is_frozen: replica % 3 == 1 && (10_000..70_000).contains(&now),
+        ..WELL
+    };
+    assert_eq!(run_in_regions(COUNTRY, 5, 120_000, ail).0, []);
 }
