@@ -44,7 +44,7 @@ pub(crate) struct Feed {
     failures: usize,
     /// After a failure it stays where it is for a rest, which is longer each time.
     settling: Health<Instant>,
-    /// When its replica was last the one that an even spread gives it, or was well and only resting.
+    /// When its replica was last the one that an even spread gives it, or was the near one and well.
     last_even: Instant,
     /// When no replica served. Probes then come back one by one, and its own may be the last.
     last_outage: Instant,
@@ -118,10 +118,10 @@ impl Feed {
         if usable.is_empty() || replicas.highest() <= height {
             self.last_level = now;
         }
-        if usable.is_empty() {
+        let Some(best) = replicas.best_feed(self.index) else {
             self.last_outage = now;
             return;
-        }
+        };
         let watches = (out.watches.accounts.len() + out.watches.tags.len()) as u32;
         let patience = match self.source() {
             // The block after an outage is large, and a busy server is slow to begin sending it.
@@ -140,15 +140,16 @@ impl Feed {
         if self.failures > 0 {
             self.settling.fail(now, &SETTLING);
         }
-        let best = replicas.nearest()[self.index % replicas.nearest().len()];
-        let only_rests = |it| replicas.is_well(it) && !replicas.is_usable(it);
+        // Another zone's replica costs every receipt more than a slow probe now and then shows.
+        let only_rests =
+            |it| replicas.is_well(it) && replicas.is_in_zone(it) && !replicas.is_in_zone(best);
         if self.source().is_none_or(|it| it == best || only_rests(it)) {
             self.last_even = now;
         }
         // A move names every watch again, so one that only evens the spread waits in proportion.
         let moving = MOVING_A_WATCH * watches;
         // All of a replica's gateways see one slow probe, and their moves would slow the next replica.
-        // So while its slices come, many watches leave only a replica that stays slow.
+        // So while its slices come, many watches wait to see whether it is well after its probation.
         let is_patient =
             now < self.last_even + 2 * (2 * moving).min(PROBATION) && now < progress + LATE_SLICE;
         let may_stay = |it: usize| {

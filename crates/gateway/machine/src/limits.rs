@@ -228,8 +228,8 @@ pub const REPLICA_POLICY: Policy = Policy {
     longest_rest: PROBATION,
 };
 /// A gateway's delay against the best other's. A narrow link looks well as soon as the wallets have
-/// left it, so its rests grow.
-pub const GATEWAY_MARGIN: Margin = Margin::twice_plus(part(HICCUP, 1, 2));
+/// left it, so its rests grow. A wallet that is sent away loses a round trip, so less is no reason.
+pub const GATEWAY_MARGIN: Margin = Margin::twice_plus(HICCUP);
 pub const GATEWAY_POLICY: Policy = Policy {
     slow_after: part(STALL, 1, 3),
     first_rest: PROBATION,

@@ -140,9 +140,10 @@ pub(crate) struct Replicas {
     /// Those to use, best first. Empty only if none serves.
     usable: Vec<usize>,
     in_zone: Vec<usize>,
-    /// Where reads and the feed go: the usable ones of this gateway's zone, or else the closest, but
-    /// for a [spared](Self::spared) leader. In order of index.
+    /// Where reads go: the closest usable ones, but for a [spared](Self::spared) leader.
     nearest: Vec<usize>,
+    /// A feed costs little and every receipt waits for it, so the leader is better than a far replica.
+    for_feeds: Vec<usize>,
     /// By the last block.
     leader: Option<usize>,
     /// What spikes add to the mean round trip, while the links to all replicas have them.
@@ -180,6 +181,15 @@ impl Replicas {
         &self.nearest
     }
 
+    /// Gateway `index`'s, by an even spread.
+    pub fn best_feed(&self, index: usize) -> Option<usize> {
+        Some(self.for_feeds[index.checked_rem(self.for_feeds.len())?])
+    }
+
+    pub fn is_in_zone(&self, replica: usize) -> bool {
+        self.in_zone.contains(&replica)
+    }
+
     pub fn mirrors(&self) -> &Mirrors {
         &self.mirrors
     }
@@ -202,13 +212,13 @@ impl Replicas {
         self.leader = leader.map(|it| it as usize).or(self.leader);
     }
 
-    /// Every payment waits for the leader's cores and link, so it is spared while a neighbour serves.
+    /// Every payment waits for the leader's cores and link, so it is spared reads while a neighbour serves.
     /// That holds through the neighbour's slow spells, when its load would make the leader slow too.
     fn spared(&self) -> Option<usize> {
         let leader = self.leader.filter(|it| *it < self.count())?;
         let distance = |it: usize| self.all[it].distance.round_trip();
-        let is_as_near = |it: usize| match self.in_zone.contains(&leader) {
-            true => self.in_zone.contains(&it),
+        let is_as_near = |it: usize| match self.is_in_zone(leader) {
+            true => self.is_in_zone(it),
             false => distance(it) <= distance(leader) + ZONE_ROUND_TRIP,
         };
         let mut others = (0..self.count()).filter(|it| *it != leader);
@@ -256,6 +266,7 @@ impl Replicas {
         }
         self.usable.clear();
         self.nearest.clear();
+        self.for_feeds.clear();
     }
 
     pub fn highest(&self) -> Option<u64> {
@@ -264,8 +275,9 @@ impl Replicas {
 
     /// What this gateway and its link add to a payment: its least delay to a replica, and
     /// its own lateness and its link's losses each time that the payment passes through it.
+    /// Losses count double, since they fall on a few payments and so make the slowest waits.
     pub fn own_delay(&self) -> Duration {
-        let losses = self.spikes * u32::from(self.is_lossy);
+        let losses = 2 * self.spikes * u32::from(self.is_lossy);
         self.least_delay() + PASSES * (self.lateness + losses)
     }
 
@@ -395,17 +407,27 @@ impl Replicas {
             self.usable.retain(is_trusted);
         }
         let spared = self.spared().filter(|_| self.usable.len() > 1);
-        self.nearest.clone_from(&self.usable);
-        self.nearest.retain(|it| Some(*it) != spared);
-        if self.nearest.iter().any(|it| self.in_zone.contains(it)) {
-            self.nearest.retain(|it| self.in_zone.contains(it));
+        self.usable.sort_by_key(|index| self.all[*index].delay);
+        self.nearest = self.closest_but(spared);
+        self.for_feeds = self.closest_but(None);
+        if self.for_feeds.len() > 1 {
+            self.for_feeds.retain(|it| Some(*it) != self.leader);
         }
-        (self.usable).sort_by_key(|it| (Some(*it) == spared, self.all[*it].delay));
         self.mirrors.judge(now);
-        let distance = |index: &usize| self.all[*index].distance.round_trip();
-        let closest = self.nearest.iter().map(distance).min().unwrap_or_default();
-        (self.nearest).retain(|it| distance(it) <= closest + ZONE_ROUND_TRIP);
         let mut reachable = self.all.iter().filter(|it| it.last != Probed::Unreachable);
         self.is_lossy = reachable.all(|it| it.last_spike.is_some_and(|at| now < at + LOSS_MEMORY));
+    }
+
+    /// The usable ones of this gateway's zone, or else the closest. In order of index.
+    fn closest_but(&self, left_out: Option<usize>) -> Vec<usize> {
+        let is_wanted = |it: &usize| self.is_usable(*it) && Some(*it) != left_out;
+        let mut all = Vec::from_iter((0..self.count()).filter(is_wanted));
+        if all.iter().any(|it| self.is_in_zone(*it)) {
+            all.retain(|it| self.is_in_zone(*it));
+        }
+        let distance = |index: &usize| self.all[*index].distance.round_trip();
+        let closest = all.iter().map(distance).min().unwrap_or_default();
+        all.retain(|it| distance(it) <= closest + ZONE_ROUND_TRIP);
+        all
     }
 }

@@ -93,7 +93,7 @@ fn a_replica_that_is_slow_or_behind_serves_neither_the_feed_nor_reads_until_it_i
         assert_eq!(reads_there(&mut world), 0);
         (world.replicas[sick].delay, world.replicas[sick].stuck_at) = (Duration::ZERO, None);
         world.run(4000);
-        assert_eq!(reads_there(&mut world), 10);
+        assert_eq!(reads_there(&mut world), 15);
     }
 }
 
@@ -225,6 +225,13 @@ fn a_gateway_that_falls_ever_further_behind_the_blocks_sends_its_wallets_away_un
         world.run(4000);
         assert!(keep_paying(&mut world, 1000) <= 150);
     }
+}
+
+#[test]
+fn a_gateway_keeps_its_wallets_while_it_adds_less_than_their_move_would_take() {
+    let mut world = World::new();
+    delay_all(&mut world, 95);
+    assert_eq!(changes_of_mind(&mut world, 10_000, |_| {}), 0);
 }
 
 #[test]

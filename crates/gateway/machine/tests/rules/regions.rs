@@ -47,7 +47,7 @@ fn two_near(leader: usize, index: u32) -> World {
 }
 
 #[test]
-fn the_leader_gets_no_read_and_no_feed_while_its_neighbour_serves_even_slowly() {
+fn the_leader_gets_no_feed_while_its_neighbour_is_well_and_no_read_while_that_serves() {
     let mut world = two_near(0, 0);
     let places = |world: &mut World| {
         world.run(3000);
@@ -61,7 +61,7 @@ fn the_leader_gets_no_read_and_no_feed_while_its_neighbour_serves_even_slowly() 
     };
     assert_eq!(places(&mut world), ([0, 20, 0], Some(1)));
     world.replicas[1].delay = 80 * MS;
-    assert_eq!(places(&mut world), ([0, 0, 20], Some(2)));
+    assert_eq!(places(&mut world), ([0, 0, 20], Some(0)));
     world.replicas[1].is_cut = true;
     world.run(3000);
     assert_eq!(places(&mut world), ([20, 0, 0], Some(0)));
@@ -94,8 +94,8 @@ fn a_feed_soon_returns_from_afar_and_tries_a_replica_that_keeps_failing_ever_les
 }
 
 #[test]
-fn many_watches_stay_with_a_replica_whose_probes_are_slow_now_and_then() {
-    let mut world = two_near(0, 0);
+fn many_watches_stay_with_their_zones_one_replica_though_its_probes_are_slow_now_and_then() {
+    let mut world = three_regions();
     let listen = |tag: u64| Call::Notes {
         tag: Tag(tag.to_le_bytes()),
         from_position: 0,
