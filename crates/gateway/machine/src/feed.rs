@@ -19,7 +19,7 @@ use crate::{
     replicas::Replicas,
 };
 
-const SETTLING: Policy = Policy {
+const AWAY: Policy = Policy {
     longest_rest: LONGEST_PROBATION,
     ..REPLICA_POLICY
 };
@@ -42,8 +42,10 @@ pub(crate) struct Feed {
     open_at: Instant,
     /// Moves the choice on from a replica whose stream failed.
     failures: usize,
-    /// After a failure it stays where it is for a rest, which is longer each time.
-    settling: Health<Instant>,
+    /// After a failure it stays where it is until then.
+    settled_until: Instant,
+    /// But outside its zone only for a rest, which is longer each time.
+    away: Health<Instant>,
     /// When its replica was last the one that an even spread gives it, or was the near one and well.
     last_even: Instant,
     /// When no replica served. Probes then come back one by one, and its own may be the last.
@@ -61,7 +63,8 @@ impl Feed {
             has_moved: false,
             open_at: now,
             failures: 0,
-            settling: Health::default(),
+            settled_until: now,
+            away: Health::default(),
             last_even: now,
             last_outage: now,
             index: index as usize,
@@ -127,7 +130,7 @@ impl Feed {
             // The block after an outage is large, and a busy server is slow to begin sending it.
             _ if self.failures > 0 => LONGEST_BLOCK,
             // It leaves once waiting has cost as much as a move would, but not twice in a row.
-            Some(it) if !self.settling.is_resting(now) => {
+            Some(it) if now >= self.settled_until => {
                 SILENCE.min(LATE_SLICE + replicas.delay_to(it) + NAMING_A_WATCH * watches)
             }
             _ => SILENCE,
@@ -138,7 +141,8 @@ impl Feed {
             self.failures += 1;
         }
         if self.failures > 0 {
-            self.settling.fail(now, &SETTLING);
+            self.settled_until = now + LONGEST_PROBATION;
+            self.away.fail(now, &AWAY);
         }
         // Another zone's replica costs every receipt more than a slow probe now and then shows.
         let only_rests =
@@ -152,12 +156,18 @@ impl Feed {
         // So while its slices come, many watches wait to see whether it is well after its probation.
         let is_patient =
             now < self.last_even + 2 * (2 * moving).min(PROBATION) && now < progress + LATE_SLICE;
+        let should_return = |it: usize| {
+            !replicas.is_in_zone(it)
+                && replicas.is_in_zone(best)
+                && !self.away.is_resting(now)
+                && replicas.is_worth_moving(now, it, best)
+        };
         let may_stay = |it: usize| {
             it == best
                 || (is_patient && replicas.serves(it) && !replicas.is_usable(it))
                 || now < self.last_outage + 2 * PROBE_PERIOD
                 || (now < self.last_even + moving && replicas.is_usable(it))
-                || (self.settling.is_resting(now) && replicas.is_usable(it))
+                || (now < self.settled_until && replicas.is_usable(it) && !should_return(it))
                 || (self.has_moved && replicas.serves(it))
         };
         if self.source().is_some_and(may_stay) || now < self.open_at {

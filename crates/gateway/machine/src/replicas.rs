@@ -212,8 +212,8 @@ impl Replicas {
         self.leader = leader.map(|it| it as usize).or(self.leader);
     }
 
-    /// Every payment waits for the leader's cores and link, so it is spared reads while a neighbour serves.
-    /// That holds through the neighbour's slow spells, when its load would make the leader slow too.
+    /// Every payment waits for the leader's cores and link, so it is spared reads while neighbours serve
+    /// that no majority needs. That holds through their slow spells, when their load would slow it too.
     fn spared(&self) -> Option<usize> {
         let leader = self.leader.filter(|it| *it < self.count())?;
         let distance = |it: usize| self.all[it].distance.round_trip();
@@ -221,8 +221,10 @@ impl Replicas {
             true => self.is_in_zone(it),
             false => distance(it) <= distance(leader) + ZONE_ROUND_TRIP,
         };
-        let mut others = (0..self.count()).filter(|it| *it != leader);
-        (others.any(|it| self.serves(it) && is_as_near(it))).then_some(leader)
+        let serving = (0..self.count()).filter(|it| self.serves(*it));
+        let (neighbours, rest): (Vec<_>, _) =
+            serving.partition(|it| *it != leader && is_as_near(*it));
+        (!neighbours.is_empty() && 2 * rest.len() > self.count()).then_some(leader)
     }
 
     /// It may be behind, or have no leader, but no probe to it is overdue.

@@ -33,7 +33,7 @@ fn set_disks(world: &mut World, time: Duration) {
 
 #[test]
 fn reads_leave_a_server_whose_disk_hangs_and_go_back_once_it_is_well() {
-    for hung in [1, FIRST_MIRROR] {
+    for hung in [0, FIRST_MIRROR] {
         let mut world = World::new();
         let mirrors = Vec::from_iter((hung == FIRST_MIRROR).then_some(hung));
         world.gateway.set_mirrors(world.now, &mirrors);
@@ -126,7 +126,7 @@ fn only_a_second_try_waits_for_answers_that_arrive_and_only_on_its_own_connectio
 
 #[test]
 fn a_read_that_trickles_leaves_a_server_that_is_far_slower_than_the_rest() {
-    for slow in [1, FIRST_MIRROR] {
+    for slow in [0, FIRST_MIRROR] {
         let mut world = World::new();
         let mirrors = Vec::from_iter((slow == FIRST_MIRROR).then_some(slow));
         world.gateway.set_mirrors(world.now, &mirrors);

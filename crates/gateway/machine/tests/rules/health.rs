@@ -93,7 +93,7 @@ fn a_replica_that_is_slow_or_behind_serves_neither_the_feed_nor_reads_until_it_i
         assert_eq!(reads_there(&mut world), 0);
         (world.replicas[sick].delay, world.replicas[sick].stuck_at) = (Duration::ZERO, None);
         world.run(4000);
-        assert_eq!(reads_there(&mut world), 15);
+        assert_eq!(reads_there(&mut world), 10);
     }
 }
 
