@@ -153,6 +153,8 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Keepers: the gateway's half of reservations](keepers.md)
 - [The table of overload, and its two riddles](overload-scenes.md)
 - [Feeds that moved in herds](feeds-that-stay.md)
+- [Reads give way to votes and blocks](reads-give-way.md)
+- [Where the lead sits](where-the-lead-sits.md)
 
 ## The pool
 
