@@ -12,6 +12,7 @@ use crate::{NodeReport, Reason};
 const SERVERS_NEARLY_FULL: u32 = 70;
 /// The scaler's own aim is 80%.
 const POOL_NEARLY_FULL: u32 = 85;
+const FULL: u32 = 95;
 
 /// One row of `tally status` and of the live page.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -49,7 +50,16 @@ impl Fullness {
         });
         let pool = pool.map(|it| Self::new("provers".to_owned(), None, it));
         let mut rows = Vec::from_iter(pool.into_iter().chain(servers.into_iter().flatten()));
-        rows.sort_by_key(|it| std::cmp::Reverse(it.percent));
+        // A slot counts as busy until its dispatcher has read the answer, so a full one fills them all.
+        let is_held_up = |it: &Self| it.of == "dispatchers" && it.percent >= FULL;
+        if rows.iter().any(is_held_up) {
+            let pool = rows.iter_mut().find(|it| it.node.is_none());
+            pool.into_iter()
+                .for_each(|it| it.remedy = "add a dispatcher first");
+        }
+        rows.sort_by_key(|it| {
+            std::cmp::Reverse((it.percent.min(FULL), is_held_up(it), it.percent))
+        });
         rows.extend(fullest("disks".to_owned(), &|_, it| it == Limit::Disk));
         rows
     }
@@ -101,16 +111,17 @@ mod tests {
 
     use super::*;
 
+    fn report(node: Peer, limits: &[(Limit, f64, f64)]) -> NodeReport {
+        let limits = limits.iter().map(|it| Usage::new(it.0, it.1, it.2));
+        let status = NodeStatus {
+            limits: limits.collect(),
+            ..NodeStatus::default()
+        };
+        NodeReport::new(node, Ok(status))
+    }
+
     #[test]
     fn a_role_is_as_full_as_its_fullest_node_and_the_pool_as_all_its_slots() {
-        let report = |node, limits: &[(Limit, f64, f64)]| {
-            let limits = limits.iter().map(|it| Usage::new(it.0, it.1, it.2));
-            let status = NodeStatus {
-                limits: limits.collect(),
-                ..NodeStatus::default()
-            };
-            NodeReport::new(node, Ok(status))
-        };
         let rows = Fullness::of_roles(&[
             report(
                 Peer::replica(0),
@@ -146,6 +157,17 @@ mod tests {
                 "the gateways are filling up",
                 " (75%): add a gateway"
             )]
+        );
+    }
+
+    #[test]
+    fn a_full_dispatcher_comes_before_the_slots_that_it_holds_up() {
+        let limits = [(Limit::Slots, 8.0, 8.0), (Limit::Thread, 0.97, 1.0)];
+        let rows = Fullness::of_roles(&[report(Peer::dispatcher(0), &limits)]);
+        assert_eq!(rows[0].of, "dispatchers");
+        assert!(
+            rows.iter()
+                .all(|it| it.remedy.starts_with("add a dispatcher"))
         );
     }
 
