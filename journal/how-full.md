@@ -76,7 +76,7 @@ Four cores could not load a server that had a whole one to its limit. That ramp,
 | 4400 | 2601 | inf | 100% | 80% | 99% | 34% | 2048.0 of 2048 slots |
 
 The last two rows named the wrong role. A slot counts as busy until the dispatcher has read its answer, so a full dispatcher fills the pool too, and more provers would not help.
-A dispatcher at 95% now comes before the provers, whose advice then points to it.
+A dispatcher at 95% now comes before the provers, whose advice then points to it. That has a unit test, and the ramp was not repeated.
 
 **Three replicas on half of one core**
 
