@@ -14,6 +14,7 @@ use super::{
     Socket,
     budget::Extra,
     link::{Caller, Wait},
+    ranking::{CALM_PAYMENT, LONGEST_SHARED_WAIT, patience_beside},
     servers::Servers,
 };
 
@@ -42,6 +43,10 @@ pub(super) struct Delivery {
     /// Oldest first.
     copies: Vec<Copy>,
     scouts: Vec<Socket>,
+    /// The gateway that has been asked whether it would be quicker, and when.
+    asked: Option<(usize, Duration)>,
+    /// How long the payment must have been held for the next such question.
+    asks_again_at: Duration,
     /// Servers that failed this call. That counts against them only if another answers it.
     failed: Vec<usize>,
     /// When each server that could not be reached last failed it.
@@ -128,6 +133,8 @@ impl Delivery {
             may_double: servers.phone().is_some_and(|it| it.known.has_directory),
             copies: Vec::new(),
             scouts: Vec::new(),
+            asked: None,
+            asks_again_at: Duration::ZERO,
             failed: Vec::new(),
             unreached: BTreeMap::new(),
             refusal: None,
@@ -311,16 +318,54 @@ impl Delivery {
         &mut self,
         servers: &mut Servers,
         server: usize,
-        is_worth_it: impl FnOnce(&mut Servers) -> bool,
+        is_worth_it: impl FnOnce(&mut Self, &mut Servers) -> bool,
     ) -> bool {
         let is_elsewhere = |it: &Copy| it.server != server && !it.is_silent() && !it.is_overdue;
         let charge = Charge::RetryBudget(Extra::Hedge);
         let is_handled = self.copies.iter().any(is_elsewhere)
-            || (is_worth_it(servers)
+            || (is_worth_it(self, servers)
                 && self.send_copy(servers, charge, false, Among::Promising) != Copied::OverBudget);
         let copies = self.copies.iter_mut();
         (copies.filter(|it| it.server == server)).for_each(|it| it.is_overdue = is_handled);
         is_handled
+    }
+
+    /// Whether a gateway that would take the copy has just said that it is quick enough. The one that has
+    /// `held` the payment cannot be sure whose fault that is. If the other is late as well, so is the
+    /// ledger or the pool, and a second proof would add to that. See `journal/ask-before-copying.md`.
+    pub fn is_quicker_elsewhere(&mut self, servers: &mut Servers, held: Duration) -> bool {
+        let now = servers.now();
+        if held >= LONGEST_SHARED_WAIT {
+            return true;
+        }
+        if let Some((server, at)) = self.asked {
+            let condition = servers.condition_since(server, at);
+            if condition.is_none() && now < at + servers.memory(server).round_trip().late_after() {
+                return false;
+            }
+            self.asked = None;
+            let Some(condition) = condition.filter(|it| !it.is_turning_away) else {
+                // The next is asked. It does not count against this one, which may only be busy.
+                self.untried.sort_by_key(|&it| it == server);
+                return false;
+            };
+            let patience = patience_beside(CALM_PAYMENT + condition.shared_delay);
+            // That delay may end at any time, and the holder's may not.
+            self.asks_again_at = patience.min(held + held / 2);
+            return held >= patience;
+        }
+        if held >= self.asks_again_at {
+            let holders = self.copies.iter().map(|it| it.server);
+            servers.put_other_zones_first(&mut self.untried, holders.clone());
+            let is_free = |it: &&usize| !holders.clone().any(|holder| holder == **it);
+            if let Some(&server) = self.untried.iter().find(is_free)
+                && servers.spend(Extra::Packet)
+            {
+                self.asked = Some((server, now));
+                self.send_scout(servers, server);
+            }
+        }
+        false
     }
 
     fn may_be_taken(&self, servers: &Servers) -> bool {
@@ -429,9 +474,12 @@ impl Delivery {
             let Some(&server) = next.filter(|_| charge.pay(servers)) else {
                 break;
             };
-            self.scouts
-                .push(servers.change(server, |link, scope| link.scout(scope)));
+            self.send_scout(servers, server);
         }
+    }
+
+    fn send_scout(&mut self, servers: &mut Servers, server: usize) {
+        (self.scouts).push(servers.change(server, |link, scope| link.scout(scope)));
     }
 
     fn send_copy(

@@ -444,12 +444,16 @@ impl Machine {
         if servers.is_phone {
             servers.change(server, |_, link| link.state.excuse_payments(now));
         }
-        let next = |_: &mut Link, link: &mut Scope| {
-            link.state.next_overdue(now, on_the_way + on_the_way / 4)
-        };
+        // Asking takes a round trip, and so begins that much sooner.
+        let asks = servers.asks_before_copying();
+        let allowed = on_the_way * u32::from(!asks) + on_the_way / 4;
+        let next = |_: &mut Link, link: &mut Scope| link.state.next_overdue(now, allowed);
         while let Some((id, held)) = servers.change(server, next)
             && let Some(delivery) = self.deliveries.get_mut(&id)
-            && delivery.hedge(servers, server, |it| it.is_worth_a_copy(server, held))
+            && delivery.hedge(servers, server, |it, servers| {
+                servers.is_worth_a_copy(server, held)
+                    && (!asks || it.is_quicker_elsewhere(servers, held))
+            })
         {
             servers.change(server, |_, link| link.state.first_in_time += 1);
         }
@@ -461,7 +465,7 @@ impl Machine {
         while !servers.is_phone
             && let Some(id) = servers.change(server, |_, link| link.state.next_read())
             && let Some(delivery) = self.deliveries.get_mut(&id)
-            && delivery.hedge(servers, server, |it| {
+            && delivery.hedge(servers, server, |_, it| {
                 it.ranking.reads_should_leave(it.now(), server)
             })
         {

@@ -21,7 +21,16 @@ pub(crate) const CALM_PAYMENT: Duration = PROOF.saturating_add(Duration::from_mi
 /// A payment that has been held this long is worth a second proof, if the delay is its server's own.
 pub(crate) const OVERDUE: Duration = CALM_PAYMENT.saturating_mul(2);
 /// A well gateway answers by this time whatever the delay, if only with "accepted".
-const UNANSWERED: Duration = tally_api::ACCEPT_AFTER.saturating_add(HICCUP);
+pub(crate) const UNANSWERED: Duration = tally_api::ACCEPT_AFTER.saturating_add(HICCUP);
+/// No delay of the other servers keeps a payment at one for longer.
+pub(crate) const LONGEST_SHARED_WAIT: Duration = Duration::from_secs(5);
+/// Payments that take longer at most servers show that the ledger or the pool is late.
+const LATE_FOR_ALL: Duration = CALM_PAYMENT.saturating_add(CALM_PAYMENT.checked_div(2).unwrap());
+
+/// How long a payment is held before it is worth a copy, where another server `takes` so long.
+pub(crate) fn patience_beside(takes: Duration) -> Duration {
+    LONGEST_SHARED_WAIT.min(2 * takes)
+}
 
 /// A verdict on speed needs this many payments, or half as many while wallets are coming back.
 const WINDOW_PAYMENTS: usize = 16;
@@ -110,6 +119,8 @@ struct Record {
     distance: Duration,
     /// When the newest payment that it has finished was sent.
     reached: Duration,
+    /// When it last finished a payment or was seen to hold an overdue one, and what that had taken.
+    latest: Option<(Duration, Duration)>,
     /// Since when it has held payments well older than those that another has finished.
     behind_since: Option<Duration>,
     refused_at: Option<Duration>,
@@ -231,6 +242,7 @@ impl Ranking {
     pub fn paid(&mut self, now: Duration, server: usize, wait: Duration) {
         let record = &mut self.servers[server];
         (record.paid_at, record.reached) = (now, record.reached.max(now.saturating_sub(wait)));
+        record.latest = Some((now, wait));
         if wait < OVERDUE {
             record.behind_since = None;
         }
@@ -287,17 +299,30 @@ impl Ranking {
     ) -> bool {
         let lag = |record: &Record| now.saturating_sub(record.reached);
         let own = lag(&self.servers[server]).min(held);
-        let is_behind =
-            !self.is_in_outage(now) && BEHIND.is_exceeded(own, self.servers.iter().map(lag));
+        // Among many servers one is always quick by chance, and the copy would not go to that one.
+        let elsewhere = (self.takes_elsewhere(now, server)).filter(|it| *it > LATE_FOR_ALL);
+        let is_shared = elsewhere.is_some_and(|it| held < patience_beside(it));
+        let is_behind = !(is_shared || self.is_in_outage(now))
+            && BEHIND.is_exceeded(own, self.servers.iter().map(lag));
         let can_spare = self.can_spare(now, server);
         let record = &mut self.servers[server];
+        record.latest = Some((now, held));
         record.behind_since = is_behind.then(|| record.behind_since.unwrap_or(now));
         // As a stall of the ledger ends, one server may finish its payments a block before another.
         if can_spare && record.behind_since.is_some_and(|it| now >= it + WINDOW) {
             record.leave(now, &self.policy);
         }
         let limit = shared_delay.map_or(UNANSWERED, |it| UNANSWERED.min(OVERDUE + it));
-        (is_behind || held >= limit) && !self.others_are_full(now, server)
+        (is_behind || held >= limit) && !is_shared && !self.others_are_full(now, server)
+    }
+
+    /// The median of what payments have lately taken at the other servers.
+    fn takes_elsewhere(&self, now: Duration, server: usize) -> Option<Duration> {
+        let others = self.servers.iter().enumerate().filter(|it| it.0 != server);
+        let latest = others.filter_map(|it| it.1.latest.filter(|it| now < it.0 + READING_LIFE));
+        let mut times = Vec::from_iter(latest.map(|it| it.1));
+        let middle = times.len().checked_sub(1)? / 2;
+        Some(*times.select_nth_unstable(middle).1)
     }
 
     /// Half of the servers always stay in use.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tally_api::datagram::Condition;
 use tally_timing::{READING_LIFE, SLOWEST_ANSWER};
 
 use super::{
@@ -202,9 +203,24 @@ impl Servers {
         }
     }
 
+    /// What `server` has said of itself by datagram since then.
+    pub fn condition_since(&self, server: usize, since: Duration) -> Option<Condition> {
+        let state = self.state(server)?;
+        (state.datagram_heard_at >= Some(since)).then_some(state.condition)
+    }
+
+    pub fn asks_before_copying(&self) -> bool {
+        let trusts = |it: &Memory| it.trusts_datagrams(self.now());
+        self.common.patience.is_frugal && self.phone().is_some_and(trusts)
+    }
+
     pub fn is_worth_a_copy(&mut self, server: usize, held: Duration) -> bool {
         let (now, told) = (self.now(), self.phone().and_then(|it| it.shared_delay));
-        let shared_delay = told.filter(|it| now - it.0 < SLOWEST_ANSWER).map(|it| it.1);
+        let shared_delay = match self.asks_before_copying() {
+            // Only the word of the gateway that it asks will count.
+            true => Some(Duration::ZERO),
+            false => told.filter(|it| now - it.0 < SLOWEST_ANSWER).map(|it| it.1),
+        };
         (self.ranking).is_worth_a_copy(now, server, held, shared_delay)
     }
 }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tally_api::{
     Call, CallBody, ReplyBody,
-    datagram::{DatagramCall, Packet},
+    datagram::{Condition, DatagramCall, Packet},
     pb,
     serve::{DatagramServer, Handler, Incoming},
 };
@@ -67,6 +67,14 @@ pub struct Setting {
     pub commit_time: Duration,
     /// The mean of a further, exponential time that each payment takes.
     pub commit_tail: Duration,
+    /// What the ledger adds to a payment, by the time at which it is proved. Each takes half of that to
+    /// half as much again, and gateways report what the last ones have met.
+    pub lateness: fn(Duration) -> Duration,
+    /// The receipts that are due within this come at its end.
+    pub outage: Range<Duration>,
+    /// The gateways that take so much longer by themselves, and whether they report it as if all did.
+    pub slow: (fn(usize) -> bool, Duration),
+    pub blames_the_ledger: bool,
     /// Once a second, each gateway reads nothing for up to this long.
     pub stall: Duration,
 }
@@ -86,6 +94,10 @@ impl Default for Setting {
             read_time: ms(5),
             commit_time: ms(80),
             commit_tail: Duration::ZERO,
+            lateness: |_| Duration::ZERO,
+            outage: Range::default(),
+            slow: (|_| false, Duration::ZERO),
+            blames_the_ledger: false,
             stall: Duration::ZERO,
         }
     }
@@ -115,11 +127,15 @@ struct App {
 }
 
 #[derive(Default)]
-struct Calls(Mutex<Vec<Incoming>>);
+struct Calls(Mutex<Vec<Incoming>>, Mutex<Condition>);
 
 impl Handler for Calls {
     fn handle(self: &Arc<Self>, calls: Vec<Incoming>) {
         self.0.lock().extend(calls);
+    }
+
+    fn condition(&self) -> Condition {
+        *self.1.lock()
     }
 }
 
@@ -369,6 +385,23 @@ impl World {
         (self.setting.dead.0)(gateway) && self.now >= EPOCH + self.setting.dead.1
     }
 
+    fn own_delay(&self, gateway: usize) -> Duration {
+        self.setting.slow.1 * u32::from((self.setting.slow.0)(gateway))
+    }
+
+    /// A gateway sees how late its oldest batch is, and so learns of a delay only as that passes.
+    fn reported_delay(&self, gateway: usize) -> Duration {
+        let has_waited = |&time: &Duration| {
+            let sent = (self.now - EPOCH).checked_sub(time + ms(100));
+            sent.is_some_and(|at| (self.setting.lateness)(at) >= time + ms(100))
+        };
+        let seen = (0..80).map(|it| ms(50 * it)).rfind(has_waited);
+        let (now, outage) = (self.now - EPOCH, &self.setting.outage);
+        let stopped_for = outage.contains(&now).then(|| now - outage.start);
+        let own = self.own_delay(gateway) * u32::from(self.setting.blames_the_ledger);
+        seen.max(stopped_for).unwrap_or_default() + own
+    }
+
     fn end_of_stall(&self, gateway: usize) -> Option<Duration> {
         let second = self.now.as_secs();
         let mut rng = StdRng::seed_from_u64(second << 8 | gateway as u64);
@@ -433,7 +466,9 @@ impl World {
             return;
         }
         self.reach(tap, socket.server, 1, false, move |world| {
+            let shared_delay = world.reported_delay(socket.server);
             let Gateway { door, calls, .. } = &mut world.gateways[socket.server];
+            calls.1.lock().shared_delay = shared_delay;
             door.handle_packet(world.now, (tap, socket), &packet);
             door.end_turn(world.now);
             let call = calls.0.lock().pop();
@@ -496,10 +531,19 @@ impl World {
         if !self.setting.commit_tail.is_zero() {
             committed += (self.setting.commit_tail).mul_f64(-(1.0 - self.rng.random::<f64>()).ln());
         }
+        let lateness = (self.setting.lateness)(ms(proved_ms) - EPOCH);
+        if !lateness.is_zero() {
+            committed += lateness.mul_f64(0.5 + self.rng.random::<f64>());
+        }
+        if self.setting.outage.contains(&(committed - EPOCH)) {
+            committed = EPOCH + self.setting.outage.end;
+        }
+        let own_delay = self.own_delay(gateway);
         let (dies, record) = ((self.setting.dead.0)(gateway), &mut self.taps[tap]);
         let (at, bytes) = match record.errand {
             Errand::Read(bytes) => (self.now + self.setting.read_time, bytes),
             _ if dies && committed >= EPOCH + self.setting.dead.1 => (committed, 0),
+            _ if !own_delay.is_zero() => (committed + own_delay, 900),
             Errand::Pay | Errand::Claim => {
                 let at = *record.committed_at.get_or_insert(committed);
                 record.provers.extend((self.now < at).then_some(gateway));

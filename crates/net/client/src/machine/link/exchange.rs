@@ -464,7 +464,8 @@ impl Request {
         self.acknowledged += 1;
         call.spare_the_session(link);
         let (wait, last_sent) = (Wait::of(&call.body), self.sent_at[self.sent_at.len() - 1]);
-        self.is_held |= (packet.condition()).is_some_and(|it| it.shared_delay >= LONG_DELAY)
+        let shared_delay = link.state.condition.shared_delay;
+        self.is_held |= shared_delay >= LONG_DELAY
             || self.acknowledged >= QUICK_ACKNOWLEDGEMENTS
             || wait == Wait::Outcome;
         let (patience, round_trip) = (link.common.patience, link.round_trip());
@@ -474,7 +475,7 @@ impl Request {
         };
         let told = packet.payment_time().filter(|_| wait == Wait::SmallPayment);
         if let Some(usual) = told.filter(|_| patience.is_frugal) {
-            link.state.expect_receipt(call.id, usual);
+            link.state.expect_receipt(call.id, usual, shared_delay);
         }
         let receipt_due =
             told.map(|it| link.now + (it + RECEIPT_SLACK).min(patience.longest_payment));

@@ -148,7 +148,7 @@ impl Scope<'_> {
             .map(|it| (now, it.shared_delay))
             .or(memory.shared_delay);
         self.state.datagram_heard_at = Some(now);
-        self.state.is_turning_away = condition.is_some_and(|it| it.is_turning_away);
+        self.state.condition = condition.unwrap_or_default();
     }
 
     /// The gateway has answered a packet.
@@ -224,6 +224,6 @@ impl State {
     /// It has answered a datagram during this call, or only just before, and takes payments.
     pub fn has_just_answered(&self, now: Duration, round_trip: Duration) -> bool {
         let time = HEDGE.limit(round_trip) + READING_LIFE;
-        !self.is_turning_away && self.datagram_heard_at.is_some_and(|at| now - at <= time)
+        !self.condition.is_turning_away && self.datagram_heard_at.is_some_and(|at| now - at <= time)
     }
 }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_api::{
-    CallBody, Cause, MAX_MESSAGE_BYTES, Refusal, ReplyBody, frames::FULL_MESSAGE_BYTES,
+    CallBody, Cause, MAX_MESSAGE_BYTES, Refusal, ReplyBody, datagram::Condition,
+    frames::FULL_MESSAGE_BYTES,
 };
 use tally_timing::{READING_LIFE, SLOWEST_ROUND_TRIP, STALL};
 
@@ -15,7 +16,7 @@ use crate::machine::{
     CallId, Message, Patience,
     io::Place,
     pings::Pings,
-    ranking::{CALM_PAYMENT, OVERDUE},
+    ranking::{CALM_PAYMENT, OVERDUE, UNANSWERED},
 };
 
 const MAX_CALLS_IN_FLIGHT: usize = 1 << 18;
@@ -165,11 +166,11 @@ pub(in crate::machine) struct State {
     pub(super) wants_directory: bool,
 
     pub(super) has_datagrams: bool,
-    pub(super) datagram_heard_at: Option<Duration>,
+    pub datagram_heard_at: Option<Duration>,
     /// In a row, between pings.
     pub(super) missed_probes: u8,
     /// As its last datagram said.
-    pub(super) is_turning_away: bool,
+    pub condition: Condition,
     /// How long the TCP connection that is being opened took, if that was a round trip to the server.
     pub(super) connected_in: Option<Duration>,
 }
@@ -206,7 +207,7 @@ impl State {
             has_datagrams: false,
             datagram_heard_at: None,
             missed_probes: 0,
-            is_turning_away: false,
+            condition: Condition::default(),
             connected_in: None,
         }
     }
@@ -490,12 +491,13 @@ impl State {
     }
 
     /// Its gateway takes `usual` over nearly all payments. A copy would first have to be proved, and could
-    /// not be ahead of one that ends by then.
-    pub(super) fn expect_receipt(&mut self, id: u64, usual: Duration) {
-        if usual <= OVERDUE + CALM_PAYMENT {
-            let excused = (usual + usual / 8).saturating_sub(OVERDUE);
-            self.flights.entry(id).and_modify(|it| it.excused = excused);
-        }
+    /// not be ahead of one that ends by then. A delay that it puts down to all gateways is believed
+    /// until its answer is due.
+    pub(super) fn expect_receipt(&mut self, id: u64, usual: Duration, shared_delay: Duration) {
+        let is_sound = usual <= OVERDUE + CALM_PAYMENT;
+        let due = ((usual + usual / 8) * u32::from(is_sound)).max(OVERDUE + shared_delay);
+        let excused = due.min(UNANSWERED) - OVERDUE;
+        self.flights.entry(id).and_modify(|it| it.excused = excused);
     }
 
     /// No payment is overdue any sooner.

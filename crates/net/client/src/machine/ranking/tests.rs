@@ -123,6 +123,26 @@ fn a_payment_is_not_copied_for_a_delay_that_every_gateway_shares() {
 }
 
 #[test]
+fn a_back_end_copies_no_payment_that_is_about_as_late_as_most_though_one_server_is_quick() {
+    let (mut ranking, late) = (ranking(6), 2 * OVERDUE);
+    (1..5).for_each(|server| ranking.paid(START, server, late));
+    ranking.paid(START, 5, CALM_PAYMENT);
+    let mut is_copied = |held| ranking.is_worth_a_copy(START, 0, held, None);
+    let copied = [UNANSWERED, 2 * late - HICCUP, 2 * late].map(&mut is_copied);
+    assert_eq!(copied, [false, false, true]);
+}
+
+#[test]
+fn servers_that_all_hold_their_payments_excuse_each_other_for_a_bounded_time() {
+    let mut ranking = ranking(3);
+    let mut times = (0..100).map(|step| OVERDUE + step * HICCUP / 2);
+    let first_copy = times.find(|&held| {
+        (0..3).any(|server| ranking.is_worth_a_copy(START + held, server, held, None))
+    });
+    assert_eq!(first_copy, Some(LONGEST_SHARED_WAIT));
+}
+
+#[test]
 fn a_server_that_finishes_nothing_while_others_do_loses_all_its_payments_within_a_window() {
     let mut ranking = ranking(3);
     let mut is_left = |after: Duration| {
