@@ -111,6 +111,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [A cold payment in three datagrams](frugal-phones.md)
 - [Pings that find nothing grow rare](rare-pings.md)
 - [A phone takes silence for overload](silence-as-overload.md)
+- [A phone asks before it copies a late payment](ask-before-copying.md)
 - [How a browser reaches a gateway](web-port.md)
 
 ## The gateway
