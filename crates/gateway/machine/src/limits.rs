@@ -63,6 +63,8 @@ pub const CLOSE_CALL: Duration = SLOWEST_ANSWER;
 /// Transactions that come with a proof may queue for this long. Nothing is repeated while they wait, so a
 /// refusal would only make their wait longer.
 pub const PROVED_QUEUE: Duration = part(SLOWEST_ANSWER, 1, 2);
+/// So many jobs are no queue, however slowly they leave.
+pub const FEW_JOBS: usize = 16;
 /// After an outage, wallets spread their claims and voids over this long for each call that was waiting.
 pub const DEFER_FOR_A_CALL: Duration = Duration::from_millis(1);
 /// By then the backlog's payers have their answers, and most of its payees have looked for their notes.

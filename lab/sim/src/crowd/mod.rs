@@ -68,6 +68,7 @@ impl Scene {
     fn build(&self, crowd: usize) -> Result<World> {
         let (mut net, fleet) = (Network::new(self.seed, false), &self.fleet);
         (net.scale, net.has_regions) = (self.scale, fleet.zones > 1);
+        net.gateways_in_one = (fleet.gateways.1.cores / Capacity::SERVER.cores).ceil() as usize;
         (fleet.machines()).for_each(|(node, _)| net.set_capacity(node, Capacity::SERVER));
         let slots = fleet.proofs_a_second * PROOF.as_secs_f64() / self.scale as f64;
         let setting = Setting {

@@ -81,10 +81,7 @@ impl World {
         if !self.setting.datagram_keys.is_empty() {
             self.serve_datagrams(index);
         }
-        self.gateways[index]
-            .machine
-            .gate()
-            .set_scale(self.net.scale);
+        (self.gateways[index].machine).set_scale(self.net.scale_of_gateway());
     }
 
     /// Follows each poll of the gateway's machine.

@@ -95,6 +95,11 @@ impl Network {
         (it.stations.iter_mut().zip(buffers)).for_each(|(it, buffer)| it.buffer = buffer);
     }
 
+    /// What a call stands for at each of the gateways that a simulated one stands for.
+    pub fn scale_of_gateway(&self) -> usize {
+        self.scale.div_ceil(self.gateways_in_one)
+    }
+
     pub fn has_capacity(&self, node: Node) -> bool {
         self.hardware.contains_key(&node)
     }

@@ -112,6 +112,8 @@ pub struct Network {
     pub rng: ChaCha8Rng,
     pub fault_rates: FaultRates,
     pub has_regions: bool,
+    /// Each gateway stands for so many.
+    pub gateways_in_one: usize,
     pub machines: BTreeMap<Node, Machine>,
     /// Of the machines that can be overloaded.
     pub hardware: BTreeMap<Node, Hardware>,
@@ -141,6 +143,7 @@ impl Network {
             rng: ChaCha8Rng::seed_from_u64(seed),
             fault_rates: FaultRates::default(),
             has_regions: false,
+            gateways_in_one: 1,
             machines: BTreeMap::new(),
             hardware: BTreeMap::new(),
             scale: 1,

@@ -66,7 +66,7 @@ pub(super) struct Weighed<'a> {
     intent: &'a [u8],
     /// For this gateway's cores, and for the stages behind it.
     pub work: f64,
-    pub jobs: f64,
+    pub jobs: usize,
 }
 
 /// What is remembered, each under a key of its own.
@@ -123,7 +123,7 @@ impl<'a> Weighed<'a> {
             class,
             intent,
             work: own + by_size as f64 + by_datagram,
-            jobs: more_bytes.map_or(0, |_| weight_of_jobs(1, intent.len())) as f64,
+            jobs: more_bytes.map_or(0, |_| weight_of_jobs(1, intent.len())),
         }
     }
 
@@ -145,7 +145,7 @@ impl<'a> Weighed<'a> {
             Kind::Bulk
         } else if has(Fact::LetIn(self.intent)) {
             Kind::Receipts
-        } else if self.jobs == 0.0 {
+        } else if self.jobs == 0 {
             Kind::Outcomes
         } else if payee.is_some()
             && !self.has_proof()
@@ -164,7 +164,7 @@ impl<'a> Weighed<'a> {
     }
 
     pub fn remember(&self, memory: &mut Memory, is_let_in: bool) {
-        let outline = Intent::outline(self.intent).filter(|_| self.jobs > 0.0);
+        let outline = Intent::outline(self.intent).filter(|_| self.jobs > 0);
         let Some((account, nonce, _, payee)) = outline else {
             return;
         };

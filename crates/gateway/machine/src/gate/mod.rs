@@ -1,14 +1,15 @@
 //! The one place where an overload is refused. A door asks it about each call, before any other work.
 //!
-//! It is open while no queue stands. Once one does, in the gateway's own cores ([`cores`]) or in the stages
-//! behind it (`jobs/admission.rs`), a [`meter`] lets in what that stage completes, and the rest is refused
-//! at once. No call waits for it, and a refusal reaches neither the table nor a replica. It does no I/O and
+//! It is open while no queue stands. Once one does, a [`meter`] lets in what the gateway's own [`cores`]
+//! complete, and a [`window`] what the stages behind it do (`jobs/admission.rs`). The rest is refused at once.
+//! No call waits for it, and a refusal reaches neither the table nor a replica. It does no I/O and
 //! reads no clock. See `docs/overload.md` and `journal/gate.md`.
 
 mod cores;
 mod kind;
 mod memory;
 mod meter;
+mod window;
 
 use std::time::{Duration, Instant};
 
@@ -20,23 +21,27 @@ use tally_api::{
 };
 use tally_timing::{READING_LIFE, RETRY_PAUSE, backoff};
 
-pub(crate) use self::kind::weight_of_jobs;
 pub use self::{cores::Queue, kind::Kind};
 use self::{
     cores::{Cores, Load, NEWEST},
     kind::{DATAGRAM_WORK, HANDSHAKE_WORK, JOB_WORK, PING_WORK, Weighed},
     memory::Memory,
     meter::Meter,
+    window::Window,
 };
+pub(crate) use self::{kind::weight_of_jobs, window::Room};
 use crate::{Client, offers::millis};
 
 /// A pause is drawn from the upper half of a time between this and `LONGEST_PAUSE`.
 const SHORTEST_PAUSE: Duration = RETRY_PAUSE.checked_div(4).unwrap();
 /// A client takes its session for dead after a little more.
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
-/// However long the queues are, so much gets in each second: a five-hundredth of a core, and so many jobs.
+/// However long the queues are, so much gets in each second: a five-hundredth of a core.
 const LEAST_WORK: f64 = 100.0;
-const LEAST_JOBS: f64 = 50.0;
+/// A pause reckons with at least so many calls of its kind in a second.
+const LEAST_CALLS: f64 = 50.0;
+/// The gate opens for a stage once it has held nothing back for so long, and no queue stands there.
+const OPENS_AFTER: Duration = READING_LIFE.saturating_mul(3);
 /// What a refusal on a session costs. A datagram's costs what its way in does.
 const REFUSAL_WORK: f64 = 0.15;
 /// Refusing never takes all of the cores: at least this much work is let in for each unit of it.
@@ -52,8 +57,6 @@ pub struct Totals {
 pub(crate) struct Report {
     /// The calls that it has taken since the last.
     pub calls: usize,
-    /// How many jobs a second the stages behind it can take, and whether a queue stands there.
-    pub jobs: Option<(f64, bool)>,
     /// Payments are slow for some other reason, so their payers will soon have questions.
     pub is_slow: bool,
     pub is_outage: bool,
@@ -66,7 +69,7 @@ struct State {
     cores: Cores,
     /// Each is absent while the gate is open for its stage.
     work: Option<Meter>,
-    jobs: Option<Meter>,
+    jobs: Option<Window>,
     memory: Memory,
     is_slow: bool,
     crowds: [Crowd; Kind::COUNT],
@@ -118,7 +121,7 @@ impl Gate {
         let pause = self.0.lock().judge(now, client, &call)?;
         let refusal = Refusal::new(call.cause(client), "the network is full");
         Some(Refusal {
-            expected_wait_ms: millis(pause) * u32::from(call.jobs > 0.0),
+            expected_wait_ms: millis(pause) * u32::from(call.jobs > 0),
             ..refusal.with_retry_after(pause)
         })
     }
@@ -142,7 +145,7 @@ impl Gate {
         if !is_let_in && class == Class::Payment {
             it.span.payments += JOB_WORK + DATAGRAM_WORK;
         }
-        (!is_let_in).then(|| it.refuse(now, kinds[0], DATAGRAM_WORK / 2.0))
+        (!is_let_in).then(|| it.refuse(now, kinds[0], DATAGRAM_WORK / 2.0, 0.0))
     }
 
     /// How long to put off a handshake, or the answer to a ping. Nobody could be told of a refusal.
@@ -167,8 +170,7 @@ impl Gate {
         self.0.lock().cores.waited(queue, wait);
     }
 
-    /// For a simulation in which each call stands for so many.
-    pub fn set_scale(&self, scale: usize) {
+    pub(crate) fn set_scale(&self, scale: usize) {
         self.0.lock().scale = scale as f64;
     }
 
@@ -184,8 +186,15 @@ impl Gate {
         self.0.lock().is_open()
     }
 
-    pub(crate) fn meters_jobs(&self) -> bool {
-        self.0.lock().jobs.is_some()
+    /// Returns whether the gate is open for the stages behind it.
+    pub(crate) fn set_room(&self, now: Instant, room: Option<Room>) -> bool {
+        let window = &mut self.0.lock().jobs;
+        let is_idle = (window.as_ref()).is_some_and(|it| now >= it.bound_at + OPENS_AFTER);
+        match room.filter(|it| it.is_late || !is_idle) {
+            Some(room) => (window.get_or_insert_with(|| Window::new(now))).set_room(room),
+            None => *window = None,
+        }
+        window.is_none()
     }
 
     pub(crate) fn sheds_jobs(&self, now: Instant) -> bool {
@@ -233,7 +242,9 @@ impl State {
     /// The pause, if the call is refused.
     fn judge(&mut self, now: Instant, client: Client, call: &Weighed) -> Option<Duration> {
         let kind = call.kind(&self.memory);
-        let has_room = self.has_room(now, kind, Some(client), call.jobs > 0.0);
+        let has_cores = (self.work.as_mut()).is_none_or(|it| it.has_room(now, kind, Some(client)));
+        let window = self.jobs.as_mut().filter(|_| call.jobs > 0);
+        let has_room = has_cores && window.is_none_or(|it| it.take(now, kind, client, call));
         self.span.payments += call.work * f64::from(kind == Kind::Payments);
         if self.is_slow || !self.is_open() {
             call.remember(&mut self.memory, has_room);
@@ -243,12 +254,11 @@ impl State {
                 Client::Connection(_) => REFUSAL_WORK,
                 Client::Datagram(_) => DATAGRAM_WORK,
             };
-            return Some(self.refuse(now, kind, work));
+            let window = self.jobs.as_ref().filter(|_| has_cores);
+            return Some(self.refuse(now, kind, work, window.map_or(0.0, |it| it.room.rate)));
         }
-        for (meter, weight) in [(&mut self.work, call.work), (&mut self.jobs, call.jobs)] {
-            if let Some(meter) = meter.as_mut().filter(|_| weight > 0.0) {
-                meter.charge(kind, client, weight);
-            }
+        if let Some(meter) = &mut self.work {
+            meter.charge(kind, client, call.work);
         }
         (self.span.calls, self.span.work) = (self.span.calls + 1, self.span.work + call.work);
         self.span.proved_calls += usize::from(call.has_proof());
@@ -257,18 +267,13 @@ impl State {
         None
     }
 
-    fn has_room(&mut self, now: Instant, kind: Kind, sender: Option<Client>, is_job: bool) -> bool {
-        let meters = self.work.iter_mut();
-        (meters.chain(self.jobs.iter_mut().filter(|_| is_job)))
-            .all(|it| it.has_room(now, kind, sender))
-    }
-
-    fn refuse(&mut self, now: Instant, kind: Kind, work: f64) -> Duration {
+    /// `rate` is what the full stage could do for that kind, if that is more than it has lately done.
+    fn refuse(&mut self, now: Instant, kind: Kind, work: f64, rate: f64) -> Duration {
         self.span.refusals += work;
         self.totals[kind as usize].shed += 1;
         // Multiples of the golden ratio fill a range evenly, so those refused together return apart.
         let draw = (self.totals[kind as usize].shed as u32).wrapping_mul(0x9e37_79b9);
-        let least_rate = LEAST_JOBS / self.scale;
+        let least_rate = rate.max(LEAST_CALLS / self.scale);
         let crowd = &mut self.crowds[kind as usize];
         if crowd
             .refused_at
@@ -302,18 +307,14 @@ impl State {
             proved_share: span.proved_calls as f64 / span.calls.max(1) as f64,
         };
         let rate = self.cores.tick(load, self.work.is_some());
-        steer(
-            &mut self.work,
-            now,
-            rate.map(|it| (it, self.cores.is_strained())),
-        );
-        let least = LEAST_JOBS / self.scale;
-        steer(
-            &mut self.jobs,
-            now,
-            (report.jobs).map(|it| (it.0.max(least), it.1)),
-        );
+        if let Some(rate) = rate {
+            let meter = self.work.get_or_insert_with(|| Meter::new(now, rate));
+            meter.rate = rate;
+            meter.tick();
+            (self.work).take_if(|it| !self.cores.is_strained() && now >= it.bound_at + OPENS_AFTER);
+        }
 
+        let least = LEAST_CALLS / self.scale;
         for crowd in &mut self.crowds {
             crowd.rate += NEWEST * (std::mem::take(&mut crowd.served) / seconds - crowd.rate);
             crowd.waiting = (crowd.waiting - crowd.rate.max(least) * seconds).max(0.0);
@@ -321,15 +322,4 @@ impl State {
         self.is_slow = report.is_slow || report.is_outage || self.cores.is_strained();
         self.memory.age(lasted * u32::from(!report.is_outage));
     }
-}
-
-/// A meter ends once it has long held nothing back, and no queue stands.
-fn steer(meter: &mut Option<Meter>, now: Instant, rate: Option<(f64, bool)>) {
-    let Some((rate, is_strained)) = rate else {
-        return;
-    };
-    let it = meter.get_or_insert_with(|| Meter::new(now, rate));
-    it.rate = rate;
-    it.tick();
-    meter.take_if(|it| !is_strained && now >= it.bound_at + 3 * READING_LIFE);
 }

@@ -83,6 +83,7 @@ impl<C: Caller> Gateway<C> {
             false => self.feed.stream_ended(stream, &mut self.out),
         }
         if has_block {
+            self.measure_room(now);
             self.judge();
             self.steer();
         }

@@ -44,6 +44,12 @@ impl<C: Caller> Gateway<C> {
         self.intake.gate.clone()
     }
 
+    /// For a simulation in which each call stands for so many.
+    pub fn set_scale(&mut self, scale: usize) {
+        self.intake.gate.set_scale(scale);
+        self.jobs.scale = scale;
+    }
+
     /// Cheaper than one at a time: their accounts are fetched from memory side by side.
     pub fn handle_calls(&mut self, now: Instant, calls: Vec<(Client, Decoded, C)>) {
         if let Some(chain) = &self.chain {
@@ -112,22 +118,29 @@ impl<C: Caller> Gateway<C> {
     pub(super) fn tick_gate(&mut self, now: Instant) {
         let report = Report {
             calls: std::mem::take(&mut self.intake.taken),
-            jobs: self.jobs.admission.rate,
             is_slow: self.shared_delay(now) > PROOF,
             is_outage: self.out.reads.is_outage(),
         };
-        let gate = &self.intake.gate;
-        gate.tick(now, report);
-        self.jobs.admission.rate.take_if(|_| !gate.meters_jobs());
-        self.jobs.admission.sheds_payments = gate.sheds(now, &[Kind::Payments]);
-        let is_open = gate.is_open();
+        self.intake.gate.tick(now, report);
+        self.measure_room(now);
+        let is_open = self.intake.gate.is_open();
         self.out.reads.set_calls_wait(!is_open);
         if !is_open {
             self.out.backlog.prolong(now);
         }
     }
 
+    pub(super) fn measure_room(&mut self, now: Instant) {
+        let (gate, jobs) = (&self.intake.gate, &mut self.jobs);
+        jobs.admission.sheds_payments = gate.sheds(now, &[Kind::Payments]);
+        let room = self
+            .chain
+            .as_ref()
+            .and_then(|it| jobs.room(now, it, self.offers.stuck_since()));
+        jobs.admission.is_open = gate.set_room(now, room);
+    }
+
     pub(super) fn is_full(&self, now: Instant) -> bool {
-        self.jobs.admission.rate.is_some() || self.intake.gate.sheds_jobs(now)
+        !self.jobs.admission.is_open || self.intake.gate.sheds_jobs(now)
     }
 }

@@ -92,9 +92,6 @@ impl<C: Caller> Gateway<C> {
         for event in events {
             match (event, &self.chain) {
                 (Event::Outlook(outlook), _) => {
-                    // What is slow to the replicas too is this gateway's link, and no queue.
-                    let delay = outlook.delay.saturating_sub(self.replicas.least_delay());
-                    self.jobs.admission.pool_delay = delay;
                     self.fitness.pool_is(now, outlook);
                     self.out.backlog.pool_has(now, outlook.backlog);
                     // One that came just before the last prover was missed is stuck too.
@@ -163,9 +160,8 @@ impl<C: Caller> Gateway<C> {
 
     pub fn handle_grant(&mut self, now: Instant, stream: StreamId, grant: &pb::Grant) {
         if self.offers.granted(now, stream, grant, &self.replicas) {
-            let distance = (self.offers.target())
+            self.jobs.admission.distance_to_log = (self.offers.target())
                 .map_or(Duration::ZERO, |it| self.replicas.distance_to_log(it));
-            (self.jobs.admission).stored_all_but(now, self.offers.unstored(), distance);
             self.jobs
                 .log_queue
                 .stored_all_but(now, self.offers.unstored());

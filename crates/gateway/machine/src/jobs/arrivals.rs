@@ -108,7 +108,7 @@ impl<C: Caller> Jobs<C> {
         }
         job.stage = Stage::waiting(unverified, None);
         job.waiters.push(waiter);
-        self.admission.job_came(job.witness().is_none());
+        self.admission.just_came += job.weight();
         self.insert(out, job);
     }
 

@@ -44,7 +44,7 @@ impl<C: Caller> Jobs<C> {
             return;
         };
         let is_check = matches!(event, Event::Checked { .. });
-        self.proving -= usize::from(job.is_being_proved() && !is_check);
+        self.proving -= job.weight() * usize::from(job.is_being_proved() && !is_check);
         let Stage::Pooled { turn, .. } = &mut job.stage else {
             return;
         };
@@ -216,6 +216,7 @@ impl<C: Caller> Jobs<C> {
                 self.table[id].ancestry = Ancestry::NONE;
                 let mut job = self.remove(out, id).expect("it was just read");
                 foreign -= usize::from(job.is_sent());
+                self.admission.just_committed += job.weight();
                 if std::mem::take(&mut is_first) {
                     self.suspects.committed(&row.account);
                     let lost = out.lost_races.of(&row.account);
@@ -287,12 +288,12 @@ impl<C: Caller> Jobs<C> {
                 job.setbacks.attempts += 1;
                 self.marked
                     .extend(self.table.rivals(&self.table[id].slot()));
-                self.table[id].set_order(Order::NotYet);
+                self.table.set_unsent(id);
                 Ok(())
             }
             // The job waits, or has a newer proof made.
             Rejection::Reserved => {
-                job.set_order(Order::NotYet);
+                self.table.set_unsent(id);
                 self.marked
                     .extend(self.table.rivals(&self.table[id].slot()));
                 Ok(())

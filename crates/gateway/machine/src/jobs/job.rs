@@ -386,6 +386,11 @@ impl<C> Job<C> {
         }
     }
 
+    /// What it takes of the stages behind the gateway.
+    pub fn weight(&self) -> usize {
+        crate::gate::weight_of_jobs(1, self.intent.bytes().len())
+    }
+
     /// As far as the gateway knows, nothing keeps it from a prover.
     pub fn is_being_proved(&self) -> bool {
         matches!(self.turn(), Some(Turn::Asked(_)))

@@ -48,6 +48,7 @@ pub(crate) use self::{
 pub use self::promises::Obstacle;
 pub use self::verifying::{Verdicts, Verification};
 use self::{
+    admission::Load,
     inherited::Inherited,
     job::{Account, Lineage, Order},
     junk::Junk,
@@ -65,7 +66,8 @@ use crate::{
     accounts::AccountKey,
     chain::ChainView,
     fitness::PoolReach,
-    limits::REVIEW_PERIOD,
+    gate::{Room, weight_of_jobs},
+    limits::{FEW_JOBS, REVIEW_PERIOD},
     outbox::{Asker, Outbox},
     placed::{Placed, Slot},
 };
@@ -91,7 +93,9 @@ pub(crate) struct Jobs<C> {
     blocks: Blocks,
     pub admission: Admission,
     pub log_queue: LogQueue,
-    /// The jobs that [`Job::is_being_proved`].
+    /// In a simulation, each job stands for so many.
+    pub scale: usize,
+    /// The weight of the jobs that [`Job::is_being_proved`].
     proving: usize,
     pool_reach: PoolReach,
     /// Every job is in one of these, so each is in order of time.
@@ -137,6 +141,7 @@ impl<C: Caller> Jobs<C> {
             inherited: Inherited::default(),
             admission: Admission::new(now),
             log_queue: LogQueue::default(),
+            scale: 1,
             proving: 0,
             pool_reach: PoolReach::Reached,
             reviews: VecDeque::new(),
@@ -164,9 +169,23 @@ impl<C: Caller> Jobs<C> {
         self.table.len() > 0
     }
 
-    /// Jobs that have a proof, and wait only for a core or for credit.
-    fn backlog(&self) -> usize {
-        self.verifying.backlog() + self.to_send.len()
+    /// The gate's window, unless it is to be open. The log may have been `stuck` since some time.
+    pub fn room(
+        &mut self,
+        now: Instant,
+        chain: &ChainView,
+        stuck: Option<Instant>,
+    ) -> Option<Room> {
+        let queued = weight_of_jobs(self.to_send.len(), self.to_send.bytes());
+        let under_way = self.proving + self.verifying.backlog() + queued + self.table.at_ledger;
+        let load = Load {
+            under_way,
+            parked: self.table.len().saturating_sub(under_way),
+            block_interval: Duration::from_millis(chain.tip().interval_ms.into()),
+            stuck_for: stuck.map_or(Duration::ZERO, |it| now - it),
+            few: FEW_JOBS.div_ceil(self.scale),
+        };
+        self.admission.measure(now, &load)
     }
 
     /// Readies the table for calls about these slots.
@@ -254,7 +273,7 @@ impl<C: Caller> Jobs<C> {
         out.watches.accounts.release(out.now, job.slot().0);
         self.rowless.remove(&(job.slot().0, id));
         (self.keeping.left).extend(job.is_promised().then_some(job.slot().0));
-        self.proving -= usize::from(job.is_being_proved());
+        self.proving -= job.weight() * usize::from(job.is_being_proved());
         if job.is_pooled() {
             out.commands.push(Command::Withdraw(pool_id(id)));
         }

@@ -1,15 +1,11 @@
 //! What the clock says about jobs: patience, orphans, expired references and callers' waits.
 
-use std::{
-    cmp::Reverse,
-    time::{Duration, Instant},
-};
+use std::{cmp::Reverse, time::Instant};
 
 use tally_api::{Cause, Refusal};
 
 use super::{
     Ending, JobId, Jobs,
-    admission::Load,
     job::{Job, Told},
     rivals::is_held_back,
     rules::spoiled,
@@ -50,12 +46,6 @@ impl<C: Caller> Jobs<C> {
         self.junk.tick(now);
         self.suspects.tick(now);
         self.verifying.tick();
-        let load = Load {
-            proving: self.proving,
-            waiting: self.backlog(),
-            block_interval: Duration::from_millis(chain.tip().interval_ms.into()),
-        };
-        (self.admission).tick(now, load, |id| self.table.get(id).is_some_and(Job::is_sent));
         // In an outage nothing else would clear these of jobs that have ended.
         self.early.retain(|id| self.table.get(*id).is_some());
         if self.to_send.len() > 2 * self.table.len() {

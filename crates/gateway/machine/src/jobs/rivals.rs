@@ -62,7 +62,7 @@ impl<C: Caller> Jobs<C> {
                 return Ok(());
             }
             _ if job.order() == Order::Queued => {
-                job.set_order(Order::NotYet);
+                self.table.set_unsent(id);
                 self.mark_rivals(id);
             }
             _ => {}

@@ -156,7 +156,7 @@ impl<C: Caller> Jobs<C> {
             Stage::Pooled { turn, .. } if matches!(turn, Turn::Held) && !must_be_held => {
                 out.commands.push(Command::Release(pool_id(id)));
                 *turn = Turn::Asked(out.now);
-                self.proving += 1;
+                self.proving += job.weight();
             }
             Stage::Verified { order, .. } if *order == Order::Queued && parents < Lineage::Sent => {
                 *order = Order::NotYet;
@@ -322,7 +322,7 @@ impl<C: Caller> Jobs<C> {
         if job.is_promised() {
             self.tell_of_promise(chain, out, id);
         }
-        self.proving += usize::from(!is_held);
+        self.proving += self.table[id].weight() * usize::from(!is_held);
         self.tell_of_lift(out, id);
         Ok(())
     }
@@ -394,8 +394,11 @@ impl<C: Caller> Jobs<C> {
         if room == 0 {
             return None;
         }
-        let (room, mut bytes, mut batch) =
-            (room.clamp(SMALLEST_FULL_BATCH_BYTES, most), 0, Vec::new());
+        let (room, mut bytes, mut batch) = (
+            room.clamp(SMALLEST_FULL_BATCH_BYTES / self.scale, most),
+            0,
+            Vec::new(),
+        );
         while let Some(id) = self.to_send.peek(out.now, spare.saturating_sub(bytes)) {
             let Some(job) = self
                 .table
@@ -437,8 +440,6 @@ impl<C: Caller> Jobs<C> {
         batch.retain(|id| self.table.get(*id).is_some_and(|it| it.proved().is_some()));
         let sent = batch.iter().filter_map(|id| self.table[*id].proved());
         let proved: Vec<_> = sent.collect();
-        let waiting = self.backlog();
-        self.admission.sent(out.now, &batch, bytes, waiting);
         self.totals.folded += proved.len() as u64;
         (!proved.is_empty())
             .then(|| batcher.fold(proved).expect("it was gathered to fit"))

@@ -41,6 +41,8 @@ pub(crate) struct Table<C> {
     owners: Shares<AccountKey>,
     /// Jobs that are known to be their owners'.
     pub owned: usize,
+    /// The weight of the jobs that are sent.
+    pub at_ledger: usize,
 }
 
 impl<C> Table<C> {
@@ -207,6 +209,7 @@ impl<C> Table<C> {
     pub fn set_sent(&mut self, id: JobId, now: Instant) {
         let job = &mut self.jobs[id];
         job.set_order(Order::Sent(now));
+        self.at_ledger += job.weight();
         self.sent.push((half_of(&job.intent.id()), id));
         if job.witness().is_none() {
             self.charge(id, None);
@@ -215,6 +218,13 @@ impl<C> Table<C> {
             self.sent.retain(|(_, id)| self.jobs.contains_key(*id));
             self.sent_kept = self.sent.len();
         }
+    }
+
+    /// It is in no batch, and waits for none.
+    pub fn set_unsent(&mut self, id: JobId) {
+        let job = &mut self.jobs[id];
+        self.at_ledger -= job.weight() * usize::from(job.is_sent());
+        job.set_order(Order::NotYet);
     }
 
     pub fn remove(&mut self, id: JobId) -> Option<Job<C>> {
@@ -227,6 +237,7 @@ impl<C> Table<C> {
                 rivals.remove();
             }
         }
+        self.at_ledger -= job.weight() * usize::from(job.is_sent());
         self.owned -= usize::from(job.is_owners());
         if job.is_owners() && job.witness().is_some() {
             self.owners.give_back(job.slot().0, job.bytes);

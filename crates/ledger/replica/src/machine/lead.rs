@@ -24,6 +24,7 @@ pub struct Lead {
     pub sequencer: Option<Sequencer>,
     /// Made with the sequencer.
     pub promising: Promising,
+    pub scale: u64,
     /// Of the last sequencer that was stopped, whose closes may yet commit.
     stopped: Option<Closer>,
     /// The entries that the sequencer has taken and the log has not delivered, in the log's order.
@@ -184,7 +185,8 @@ impl Replica {
         }
         let gateways = self.health.callers.expected_gateways();
         self.lead.sequencer = Closer::new(now, &self.timeline, outage)
-            .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways));
+            .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways))
+            .map(|it| it.with_scale(self.lead.scale));
         self.lead.promising = Promising::new(now, self.timeline.height());
     }
 
