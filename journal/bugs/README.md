@@ -756,6 +756,7 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - twins-2: [A payment on many claims hears `accepted` before the pool has spaced them out](twins-2-payment-on-claims-is-accepted-before-their-quotes.md)
 - twins-3: [Accepted twins are charged apart again after their dispatcher is killed](twins-3-twins-part-again-when-their-dispatcher-dies.md)
 - up-1: [On a slow machine, `tally up` asks a new network for a resume](up-1-slow-first-start-asks-for-a-resume.md)
+- up-2: [`tally up` on the data of an early release could wait for ever](up-2-start-on-old-data-waits-for-ever.md)
 - vault-1: [An unreadable sector in `data/chain` keeps a replica from starting](vault-1-unreadable-chain-label-crash-loop.md)
 - vault-2: [A save of an emptied replica deletes the only backup](vault-2-save-of-an-emptied-replica-prunes-the-backup.md)
 - vault-3: [Damage in `data/store-segments` ends a replica's backups](vault-3-damaged-list-of-segments.md)

@@ -65,8 +65,8 @@ pub async fn run(args: Args) -> Result<()> {
         print_table(&survey.reports);
     }
     // It must not fail the wait between two restarts of that upgrade.
-    if operator.admits_release_5()? {
-        eprintln!("\n{}", crate::upgrade::OLD_PROVERS);
+    if let Some(warning) = crate::upgrade::unfinished(&operator)? {
+        eprintln!("\n{warning}");
     }
     outcome
 }

@@ -78,12 +78,9 @@ pub async fn run(args: Args) -> Result<()> {
     let serve = async {
         start(&cluster, &args.dir).await?;
         if let Err(error) = cluster.operator().raise_least_release().await
-            && cluster.operator().admits_release_5()?
+            && let Some(warning) = crate::upgrade::unfinished(cluster.operator())?
         {
-            println!(
-                "{} It cannot finish now: {error:#}",
-                crate::upgrade::OLD_PROVERS
-            );
+            println!("{warning} It cannot finish now: {error:#}");
         }
         let timing = crate::tier::Timing::default();
         if let Err(error) = timing.end_revoked_certificates(cluster.operator()).await {
@@ -134,8 +131,9 @@ async fn start(cluster: &LocalCluster, dir: &Path) -> Result<()> {
             tokio::time::sleep(WATCH_PERIOD).await;
         }
     };
+    let mut starting = std::pin::pin!(cluster.start_all());
     tokio::select! {
-        started = cluster.start_all() => return started,
+        started = &mut starting => return started,
         () = found_waiting => {}
     }
     let (tally, dir) = (program(), quote(dir));
@@ -154,6 +152,10 @@ async fn start(cluster: &LocalCluster, dir: &Path) -> Result<()> {
                 "Put it back, or run this in another terminal:\n\n  {tally} backup resume --force --dir {dir}\n"
             );
         }
+    }
+    // Data from before there was a notary raises that alarm too, until the start has founded one.
+    if starting.await.is_ok() {
+        return Ok(());
     }
     while waiting().await.is_some() {
         tokio::time::sleep(WATCH_PERIOD).await;

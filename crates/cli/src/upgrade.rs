@@ -1,11 +1,24 @@
 //! `tally upgrade`: moves a running network to this program's rules, and imports the operator's folder.
 
 use anyhow::Result;
-use tally_protocol::VERSION;
+use tally_cluster::Operator;
+use tally_protocol::{RELEASE, VERSION};
 
 pub const UNFINISHED: &str = "Keys that only another copy of the operator's folder knows still prove. Run `tally upgrade` in each copy, and then `tally upgrade --finish`.";
 
-pub const OLD_PROVERS: &str = "The upgrade is not finished: the network still takes proofs of release 0.5.0, with which any account can make money from nothing. Give every server this program, and then run `tally upgrade --finish`.";
+const OLD_PROOFS: &str = "the network still takes proofs of release 0.5.0, with which any account can make money from nothing";
+
+/// Says what is at stake, until the register that this folder has seen shuts earlier releases out.
+pub fn unfinished(operator: &Operator) -> Result<Option<String>> {
+    let register = operator.known_register()?;
+    let why = match register.is_past_release_5() {
+        true => "upgraded gateways call no payment accepted",
+        false => OLD_PROOFS,
+    };
+    Ok((register.is_open() && register.least_release() < RELEASE).then(|| {
+        format!("The upgrade is not finished: {why}. Give every server this program, and then run `tally upgrade --finish`.")
+    }))
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,12 +51,12 @@ pub async fn run(args: Args) -> Result<()> {
         operator.finish_upgrade().await?;
     }
     let register = operator.known_register()?;
-    match register.is_past_release_5() {
-        true => println!(
+    match unfinished(&operator)? {
+        None => println!(
             "Servers and provers need release 0.{}.0.",
             register.least_release()
         ),
-        false => println!("{OLD_PROVERS}"),
+        Some(warning) => println!("{warning}"),
     }
     match register.requires_registration() {
         true => println!("This folder is imported, and only registered keys prove."),

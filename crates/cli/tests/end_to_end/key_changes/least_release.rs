@@ -102,6 +102,26 @@ async fn finishing_shuts_out_the_older_provers_and_gateways() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_status_and_the_upgrade_name_the_last_step_from_release_6_until_it_is_taken() {
+    let start = async |cluster: &LocalCluster| {
+        open_at_release(cluster, 6, &[]);
+        cluster.start_all().await.unwrap();
+    };
+    let network = Network::start_by(|_, _| {}, start).await;
+    for (command, names_it) in [
+        ("upgrade", true),
+        ("status --wait 60", true),
+        ("upgrade --finish", false),
+        ("status --wait 60", false),
+    ] {
+        let ran = tally(network.dir(), command).await;
+        let said = String::from_utf8_lossy(&ran.0.stderr).into_owned() + &ran.success();
+        assert_eq!(said.contains("is not finished"), names_it, "{said}");
+        assert!(!said.contains("money from nothing"), "{said}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn finishing_asks_every_node_though_the_register_is_open() {
     let network = Network::start_at_release_5().await;
     let mut finish = "upgrade --finish".to_owned();
