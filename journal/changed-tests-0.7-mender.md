@@ -10,4 +10,4 @@ No limit, timing or seed was changed.
 | The prover's test of rulebooks | One row names its chain | Only a dispatcher of 0.5.0 named none |
 | The case of caveat-26 | It stops every node for the upgrade from 0.4.0. It was not run, since it needs that release | The manual now says so |
 | The simulation's shop | Its till has a daily amount that nothing reaches | Its refunds are whole and under a fee, so they stay as they were |
-| The script that found tansy-2 | If the whole refund is refused, the thief refunds the most that he can, and stops when he has nothing. Its verdict is the same | It stopped with no verdict at the refusal |
+| The script that found tansy-2 ([the change](bugs/tansy-2-script.patch)) | If the whole refund is refused, the thief refunds the most that he can, and stops when he has nothing. Its verdict is the same | It stopped with no verdict at the refusal |
