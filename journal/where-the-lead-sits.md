@@ -43,6 +43,17 @@ We did not replay the fleet's samples. By their means, the first row's leader is
 **A starved leader stays through a spike on purpose.** Its log committed in 47 to 75 ms against 40, but it serves no reads and few feeds, so the lead is where a starved replica does least harm.
 Hosts withhold cores for tens of seconds and then move on, so no choice made in calm holds for a whole spike.
 
+## What a hand-over costs
+
+In the log's simulation, the next entry commits 202 ms after a hand-over begins, and 268 at worst. That is over 12 seeds with the regions in every order, and includes the entry's own 30 to 70 ms.
+**So it costs more than a block's interval, where we wanted far less.**
+
+## A region that returns empty
+
+We ran `small-country.toml` once, at 100 taps a second on four cores of an overloaded machine. The leader's region was killed for 20 s, and both of its replicas' data was deleted.
+The lead moved once, at the kill, and not in the 35 s after the return. The two caught up in 3.0 s, every tap was paid, and the audit was clean.
+The p99 at the return was 1,082 ms, over the target of 1 s. The run is invalid: the generator was up to 392 ms late just then, beside the starting servers. A ledger of the country's size was not tried.
+
 ## Not built
 
 | Idea | Gain, by arithmetic | Why not |

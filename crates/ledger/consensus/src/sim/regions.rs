@@ -93,6 +93,16 @@ fn so_does_a_restart_of_every_replica() {
     assert!(longest < Duration::from_secs(2) && terms == 1);
 }
 
+/// It takes the way to the successor, and round trips for the votes, their recheck, the first entry and the commit.
+#[test]
+fn a_hand_over_takes_one_term_and_no_time_out() {
+    let (longest, terms) = worst_of(async |world, leader| {
+        let neighbour = if leader == 2 { 0 } else { (leader + 3) % 6 };
+        world.consensus(leader).unwrap().pass_lead(neighbour).await;
+    });
+    assert!(longest < Duration::from_millis(35 + 4 * 70) && terms == 1);
+}
+
 #[test]
 fn a_leaders_hiccups_cause_no_election() {
     let (_, terms) = worst_of(async |world, leader| {
