@@ -12,6 +12,10 @@ use tally_turns::{LastTurn, Turns};
 use super::JobId;
 use crate::limits::{LARGE_JOB_BYTES, LONGEST_LARGE_WAIT};
 
+/// Smaller jobs count as this large, and so go in the order in which they came. A job of twice the others'
+/// size waits for the whole queue twice.
+const USUAL_BYTES: usize = 4 << 10;
+
 /// Each job comes with its size. Some have ended since.
 #[derive(Default)]
 pub(super) struct ToSend {
@@ -39,7 +43,11 @@ impl ToSend {
 
     pub fn push(&mut self, id: JobId, bytes: usize) {
         self.bytes += bytes;
-        (self.turns).push(&mut LastTurn::default(), bytes, (id, bytes));
+        (self.turns).push(
+            &mut LastTurn::default(),
+            bytes.max(USUAL_BYTES),
+            (id, bytes),
+        );
     }
 
     pub fn push_promised(&mut self, id: JobId, bytes: usize) {
