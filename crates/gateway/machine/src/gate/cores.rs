@@ -92,6 +92,11 @@ impl Cores {
         *shortest = Some(shortest.map_or(wait, |it| it.min(wait)));
     }
 
+    /// The queue, as a part of that which proved transactions may have.
+    pub fn fullness(&self) -> f64 {
+        self.wait.div_duration_f64(PROVED_QUEUE)
+    }
+
     pub fn is_strained(&self) -> bool {
         self.long_ticks > 0
     }

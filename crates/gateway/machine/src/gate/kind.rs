@@ -21,7 +21,7 @@ const BULK_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
-    /// New payments, cancels, and the claims that a payment waits for or that have many notes.
+    /// New payments, cancels, and the claims that have a proof or many notes, or that a payment waits for.
     Payments,
     /// Questions about a transaction that was let in, and its resends.
     Receipts,
@@ -132,6 +132,14 @@ impl<'a> Weighed<'a> {
         matches!(self.call, Call::Submit { .. })
     }
 
+    /// The height of the block that its proof refers to.
+    pub fn reference(&self) -> Option<u64> {
+        match self.call {
+            Call::Submit { reference, .. } => Some(reference.height),
+            _ => None,
+        }
+    }
+
     pub fn kind(&self, memory: &Memory) -> Kind {
         let has = |fact: Fact| memory.has(fact.key());
         let Some((account, nonce, nullifiers, payee)) = Intent::outline(self.intent) else {
@@ -153,6 +161,7 @@ impl<'a> Weighed<'a> {
         {
             Kind::Retries
         } else if payee.is_some()
+            || self.has_proof()
             || nullifiers >= BULK_CLAIM_NOTES
             || has_job(nonce)
             || has_job(nonce.wrapping_add(1))

@@ -9,6 +9,7 @@ mod cores;
 mod kind;
 mod memory;
 mod meter;
+mod seniority;
 mod window;
 
 use std::time::{Duration, Instant};
@@ -27,6 +28,7 @@ use self::{
     kind::{DATAGRAM_WORK, HANDSHAKE_WORK, JOB_WORK, PING_WORK, Weighed},
     memory::Memory,
     meter::Meter,
+    seniority::Seniority,
     window::Window,
 };
 pub(crate) use self::{kind::weight_of_jobs, window::Room};
@@ -71,6 +73,7 @@ struct State {
     work: Option<Meter>,
     jobs: Option<Window>,
     memory: Memory,
+    seniority: Seniority,
     is_slow: bool,
     crowds: [Crowd; Kind::COUNT],
     totals: [Totals; Kind::COUNT],
@@ -220,6 +223,7 @@ impl Default for Gate {
             work: None,
             jobs: None,
             memory: Memory::default(),
+            seniority: Seniority::default(),
             is_slow: false,
             crowds: Default::default(),
             totals: Default::default(),
@@ -243,8 +247,15 @@ impl State {
     fn judge(&mut self, now: Instant, client: Client, call: &Weighed) -> Option<Duration> {
         let kind = call.kind(&self.memory);
         let has_cores = (self.work.as_mut()).is_none_or(|it| it.has_room(now, kind, Some(client)));
+        let reference = (call.reference()).filter(|_| kind == Kind::Payments);
+        let is_early = reference.is_some_and(|it| {
+            let behind = self.jobs.as_ref().map_or(0.0, |it| it.fullness(client));
+            self.seniority
+                .holds_back(client, it, self.cores.fullness().max(behind))
+        });
         let window = self.jobs.as_mut().filter(|_| call.jobs > 0);
-        let has_room = has_cores && window.is_none_or(|it| it.take(now, kind, client, call));
+        let has_room =
+            has_cores && !is_early && window.is_none_or(|it| it.take(now, kind, client, call));
         self.span.payments += call.work * f64::from(kind == Kind::Payments);
         if self.is_slow || !self.is_open() {
             call.remember(&mut self.memory, has_room);
@@ -255,7 +266,16 @@ impl State {
                 Client::Datagram(_) => DATAGRAM_WORK,
             };
             let window = self.jobs.as_ref().filter(|_| has_cores);
-            return Some(self.refuse(now, kind, work, window.map_or(0.0, |it| it.room.rate)));
+            let pause = self.refuse(now, kind, work, window.map_or(0.0, |it| it.room.rate));
+            let Some(reference) = reference else {
+                return Some(pause);
+            };
+            // A proof soon expires, and keeps its place only by coming back.
+            self.seniority.refused(now, client, reference);
+            return Some(self.spread(kind, SHORTEST_PAUSE));
+        }
+        if call.jobs > 0 {
+            self.seniority.let_in(call.has_proof());
         }
         if let Some(meter) = &mut self.work {
             meter.charge(kind, client, call.work);
@@ -271,8 +291,6 @@ impl State {
     fn refuse(&mut self, now: Instant, kind: Kind, work: f64, rate: f64) -> Duration {
         self.span.refusals += work;
         self.totals[kind as usize].shed += 1;
-        // Multiples of the golden ratio fill a range evenly, so those refused together return apart.
-        let draw = (self.totals[kind as usize].shed as u32).wrapping_mul(0x9e37_79b9);
         let least_rate = rate.max(LEAST_CALLS / self.scale);
         let crowd = &mut self.crowds[kind as usize];
         if crowd
@@ -285,12 +303,19 @@ impl State {
         let rate = crowd.rate.max(least_rate);
         crowd.waiting = (crowd.waiting + 1.0).min(rate * LONGEST_PAUSE.as_secs_f64());
         let pause = Duration::from_secs_f64(crowd.waiting / rate).max(SHORTEST_PAUSE);
+        self.spread(kind, pause)
+    }
+
+    /// Multiples of the golden ratio fill a range evenly, so those refused together return apart.
+    fn spread(&self, kind: Kind, pause: Duration) -> Duration {
+        let draw = (self.totals[kind as usize].shed as u32).wrapping_mul(0x9e37_79b9);
         backoff(pause, pause, 1, draw)
     }
 
     fn tick(&mut self, now: Instant, report: Report) {
         let span = std::mem::take(&mut self.span);
         self.span.began = Some(now);
+        self.seniority.tick(now);
         let Some(lasted) = (span.began.map(|at| now - at)).filter(|it| !it.is_zero()) else {
             return;
         };

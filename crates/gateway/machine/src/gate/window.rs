@@ -58,6 +58,15 @@ impl Window {
         self.room = room;
     }
 
+    /// The part of the payments' window that is closed to the sender.
+    pub fn fullness(&self, sender: Client) -> f64 {
+        self.taken(sender) as f64 / self.room.for_payments as f64
+    }
+
+    fn taken(&self, sender: Client) -> usize {
+        self.room.under_way + self.brought.get(&sender).unwrap_or(&0) / BROUGHT_PER_LEFT
+    }
+
     pub fn take(&mut self, now: Instant, kind: Kind, sender: Client, job: &super::Weighed) -> bool {
         let (most, parked) = match kind {
             // It joins the job that was let in.
@@ -67,8 +76,7 @@ impl Window {
             Kind::Retries => (self.room.for_retries, 0),
             _ => (self.room.for_claims, self.room.parked),
         };
-        let taken =
-            self.room.under_way + self.brought.get(&sender).unwrap_or(&0) / BROUGHT_PER_LEFT;
+        let taken = self.taken(sender);
         if taken >= most {
             self.bound_at = now;
         }

@@ -25,6 +25,7 @@ mod regions;
 mod reserving;
 mod rivals;
 mod setbacks;
+mod starving;
 mod strangers;
 mod watches;
 mod world;
