@@ -135,6 +135,10 @@ impl<S: State> Subscriptions<S> {
         self.recent_bytes += block.contents.memory();
         self.recent.push_back(block);
         self.state = Some(state);
+        // No cut would take them, and each keeps the whole message that it came in.
+        if self.streams.is_empty() {
+            self.lost_races.clear();
+        }
         let oldest = self.recent[0].height;
         let why = Refusal::new(Cause::Overloaded, "the stream fell behind");
         self.end_where(|it| it.next.is_some_and(|next| next < oldest), &why);

@@ -653,3 +653,14 @@ fn a_lost_race_goes_once_to_those_who_watch_its_account() {
         }
     }
 }
+
+#[test]
+fn a_replica_that_feeds_nobody_keeps_no_lost_race_past_a_block() {
+    let (mut replica, race) = (Replica::with_blocks(1), Bytes::from(vec![7; 40]));
+    replica.machine.handle_lost_races(vec![AccountsLostRace {
+        account: vec![1; 16].into(),
+        race: race.clone(),
+    }]);
+    replica.add_block();
+    assert!(replica.poll().is_none() && race.is_unique());
+}
