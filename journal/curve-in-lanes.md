@@ -27,9 +27,15 @@ It also removes a batch check of our own that took provers' keys already unpacke
 No person has audited it. A model that did not write it read it, worked out the limbs' bounds again, and made the last two checks here.
 
 - [The tests](../crates/core/curve/tests/libraries.rs) compare it with dalek and zebra: numbers around 0 and p, long carries, points of small order, ZIP 215's 196 odd pairs, a second spelling of `s`, and a change to every bit. They include RFC 7748's thousand rounds.
-  **On a machine without AVX-512 they have nothing to compare, and pass.**
+  A machine without AVX-512 never runs the lanes, and there the tests have nothing to compare. With it, they fail if the lanes give no answer.
+- The tests may never have run on a server's kind of processor. So each process first compares eight random agreements and eight signatures, four of them forged, with dalek's. If any differs, it uses the libraries. No test makes that comparison fail.
 - The example times 200,000 agreements with inputs of zeros and random ones, as dudect does. Welch's t was -1.1 for the secret and -0.7 for the points, where about 5 would show a leak.
 - In that example's release build, the ladder and its inversion have six conditional jumps, and each tests a loop's counter. Another compiler could differ.
+
+## Whether it earns its 800 lines
+
+It does. By the table it saves about 18 µs of an agreement and 6 to 12 of a signature, where a gateway's whole cost on a fleet is 170 to 270 µs a transaction.
+In [`bench-ledger`](ledger-on-one-disk.md), the gateways' checking threads took 22 µs a transaction on a processor without lanes, and 10 on a newer and far busier one with them. Those two differ in more than the lanes.
 
 ## What it does not gain
 

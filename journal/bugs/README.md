@@ -384,7 +384,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - ledger-11: [Two replicas of five served their old tip as fresh](ledger-11-stale-tip-during-an-add.md)
 - ledger-12: [Losing two replicas within one step of an addition stopped the chain](ledger-12-add-stalls-with-a-majority-up.md)
 - ledger-13: [A second `replace replica-N` passes the majority guard](ledger-13-majority-guard-passes-a-second-change.md)
-- limit-1: [At its limit, the ledger refuses more and answers later than that of 0.4.0](limit-1-ledger-refuses-more-at-its-limit.md)
+- leak: [A replica that fed no gateway kept every hint of a lost race](hints-kept-by-a-replica-that-feeds-nobody.md)
+- limit-1: [At the ledger's limit, a transaction waited for seconds while newer ones committed](limit-1-ledger-refuses-more-at-its-limit.md)
 - limping-1: [A follower that was cut from the leader answered](limping-1-cut-follower-answered.md)
 - load-1: [A standby gave back a job that its gateway had dropped](load-1-standby-gives-back-a-job-that-its-gateway-dropped.md)
 - load-2: [After one pause, a dispatcher dropped every payment with a short deadline](load-2-paused-dispatcher-refuses-short-deadlines-for-good.md)
