@@ -12,11 +12,11 @@ An earlier network stops every node, starts them with this program, and runs `ta
 |---|---|
 | Controls, revocations, charters and credentials that are ordered outside the register | Reading those, importing a folder, and ordering them again in a resume |
 | A prover's guess at the chain of a dispatcher of 0.5.0, and its word to one of 0.4.0 | The markers of 0.4.0, the search for lost blocks of 0.3.0, old notes of the clock, and blocks of version 1 |
-| The manual's three earlier upgrades | |
+| A replica's doubt of the clock of a peer of 0.4.0, and the manual's three earlier upgrades | |
 
 ## The wrong guess
 
-**It saved the servers under ten lines.** Nearly all of the old forms were in the operator's tools, and what the servers have of old releases reads their data.
+**It saved the servers about 15 lines.** Nearly all of the old forms were in the operator's tools, and what the servers have of old releases reads their data.
 
 | Search | Found |
 |---|---|

@@ -61,7 +61,6 @@ impl Callers {
         let count = block.map(|it| Reckoning {
             since_ms: it.clock_ms,
             now_ms: it.clock_ms.saturating_add(it.age_ms),
-            is_by_date: false,
         });
         self.note(now, (caller, None), count);
     }

@@ -46,7 +46,6 @@ impl ClockNote {
         (now.boot != 0 && now.boot == self.uptime.boot).then_some(Reckoning {
             since_ms: self.since_ms,
             now_ms: self.chain_ms.saturating_add(passed_ms),
-            is_by_date: false,
         })
     }
 
@@ -55,7 +54,6 @@ impl ClockNote {
         Some(Reckoning {
             since_ms: self.since_ms,
             now_ms: self.chain_ms.saturating_add(now_ms.checked_sub(then_ms)?),
-            is_by_date: false,
         })
     }
 }
@@ -71,7 +69,7 @@ impl Reckoning {
     pub(super) fn measure(self, last: ChainTime) -> Option<Duration> {
         let (since, now) = (ChainTime::from(self.since_ms), ChainTime::from(self.now_ms));
         let is_current = since.leaps() == last.leaps() && last.measured_since(since) <= NOTE_LASTS;
-        (is_current && !self.is_by_date).then(|| now.measured_since(last))
+        is_current.then(|| now.measured_since(last))
     }
 }
 

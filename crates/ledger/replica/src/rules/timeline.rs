@@ -114,7 +114,6 @@ impl Timeline {
         (self.is_live && self.last.version != FIRST_VERSION).then(|| Reckoning {
             since_ms: self.reckoned_ms,
             now_ms: self.reckon(now),
-            is_by_date: false,
         })
     }
 

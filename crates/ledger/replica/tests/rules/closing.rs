@@ -180,7 +180,6 @@ fn reckoning(block: &Header, age_ms: u64) -> Reckoning {
     Reckoning {
         since_ms: block.clock_ms,
         now_ms: block.clock_ms + age_ms,
-        is_by_date: false,
     }
 }
 

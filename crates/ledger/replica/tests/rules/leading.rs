@@ -216,7 +216,6 @@ fn first_close(restart: Restart) -> Option<(u64, ChainTime)> {
                         chain_clock: (restart.a_peer_stayed_up && peer == 2).then_some(Reckoning {
                             since_ms: 125,
                             now_ms: 125 + OUTAGE_MS + now_ms,
-                            is_by_date: false,
                         }),
                         ..ProgressResponse::default()
                     };

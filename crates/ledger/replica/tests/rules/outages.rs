@@ -64,15 +64,6 @@ fn a_note_from_the_other_side_of_a_leap_is_not_used() {
     }
 }
 
-#[test]
-fn an_older_replicas_guess_from_its_date_is_not_used() {
-    let guess = reckoning(LAST_MS, [1, 1]).map(|it| Reckoning {
-        is_by_date: true,
-        ..it
-    });
-    assert_eq!(Outage::since(LAST_MS.into(), guess), Outage::Unmeasured);
-}
-
 const SECOND: Duration = Duration::from_secs(1);
 
 fn last_block() -> Header {
