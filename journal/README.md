@@ -211,6 +211,9 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Reservations: the ledger's half](reservations-in-the-ledger.md)
 - [Who measures an outage](vouching.md)
 - [Whose cancel may end an accepted payment](whose-cancel.md)
+- [Accepted payments on a link that narrows](narrow-links.md)
+- [What shows each promise of reservations](reservations-checked.md)
+- [Tests that changed with the last work on reservations](changed-tests-0.7-keeper.md)
 - [Judging a block while it is open](open-blocks.md)
 
 ## State and storage

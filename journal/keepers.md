@@ -39,7 +39,7 @@ The generator was late in every run, so the counts are sound and the times are n
 | In turn, 13 s apart | 2,482 | 0 | 10,673 | 0 |
 | In pairs, so that both are down for 1 s | 2,477 | 734 | 12,232 | 0 |
 
-The audits were clean, except in the last run, which shared its cores with other tests: there 31 payers learnt their outcomes late. In turn, 0.09% of taps went unpaid, against 0.03%, and 1.2% of proofs were wasted, against 0.4%. The waste is not traced.
+The audits were clean, except in the last run, which shared its cores with other tests: there 31 payers learnt their outcomes late. In turn, 0.09% of taps went unpaid, against 0.03%, and 1.2% of proofs were wasted, against 0.4%. [The waste comes when phones return](reservations-checked.md#wasted-proofs).
 
 The pairs were played again with the gate and the last mend below, and no other test on those cores: 10,595 heard `accepted`, none was lost, and the audit was clean. Its 24 unpaid taps were all made while their phones were offline,
 which the generator has them be after an earlier `accepted`. More promises therefore mean more of those.

@@ -72,4 +72,4 @@ With nothing reserved, a transaction costs one comparison, a slice no byte, and 
 
 - A stolen gateway key can adopt and release any reservation, and overwrite a stored job.
 - A new leader does not know of the operator's pause. The operator renews it each second, so a grant can slip in only if the leader changes just before the rulebook is ordered.
-- An emptied replica votes before it has fetched the jobs again. `tally_jobs_lacking` shows when it has.
+- An emptied replica votes before it has fetched the jobs again, but [is not ready until then](bugs/elm-4-an-emptied-replica-says-that-it-lacks-no-job.md).

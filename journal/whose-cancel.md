@@ -29,3 +29,15 @@ Two single keys match by chance in 1 of 595,665 pairs. One key matches a payment
 - Between two released wallets, a void still races an accepted payment, as under 0.6.0. No claim or payment does.
 - The filter is the sender's word. A changed wallet on a stolen till can call its transaction a change of keys, as it could race under 0.6.0.
 - A released wallet cannot cancel a key that an updated device has had accepted. It hears `too_late`, which is true.
+
+## Measured
+
+These are the scripts of [the first test](testing-reservations.md) on real processes, one run each.
+
+| `devices.py`: a second device acts in 13 ways after the first heard `accepted` | The payment is lost in |
+|---|---|
+| Wallets and servers of 0.6.0 | 10 |
+| Wallets of 0.6.0, and reservations | 8, each of which is among those 10. All end in a void |
+| Updated wallets | 0 |
+
+In `again.py` a wallet of 0.6.0 cancels its accepted payment, and hears `cancelled` after 28 s. On servers of 0.6.0 that takes 29 s, since the cancel takes the payment's turn in the pool. No wallet of 0.5.0 was tried.

@@ -17,3 +17,6 @@ Rank 3. New in 5c82bd75. **9177c209 does not have it** (1.3 s).
 The wait is what saves accepted payments in juniper-4, which is the worse bug, so it stays. [No bound saves them all](juniper-4-clock-leaps-past-accepted-payments-if-gateways-reconnect-seconds-late.md#what-no-design-can-remove), but one that kept the 5 s would lose those of a gateway that calls 5 to 10 s late.
 
 Since 0.7.0 the ledger knows whether any promise stands, and [waits only 1 s if none does](../vouching.md).
+
+With accepted payments waiting, the first receipt came after 9.3 s, and after 0.3 s if the gateway started too. With none it came after 1.4 s. That is one run each, and the first is its script.
+The absent node may be the only one that can measure the outage, so a shorter wait would trade a delay for lost payments.

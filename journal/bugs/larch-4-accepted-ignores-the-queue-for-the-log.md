@@ -1,6 +1,6 @@
 # larch-4: payments that queued for the log heard `accepted`, and expired
 
-**This is fixed for a promise that is made while the queue stands. It is open for one that was made before.**
+**This is fixed for a promise that is made while the queue stands. It is narrowed for one that was made before: [see what is left](../narrow-links.md).**
 
 ## Found by
 
