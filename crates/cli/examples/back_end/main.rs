@@ -1,11 +1,13 @@
 //! A payments company's back end under load, on a local network with timed proofs. Each job calls
 //! only what a user calls, so it can be pointed at any release's `tally`.
 
+mod export;
 mod notices;
 mod payers;
 mod region;
 mod sales;
 mod server;
+mod supply;
 mod top_ups;
 
 use std::{
@@ -35,6 +37,10 @@ enum Job {
     Notices(notices::Args),
     /// The issuer tops up customers.
     TopUps(top_ups::Args),
+    /// The issuer mints and redeems.
+    Supply(supply::Args),
+    /// The operator exports the ledger.
+    Export(export::Args),
 }
 
 /// The accounts from 1 on have money, and 0 is the issuer.
@@ -46,10 +52,39 @@ fn seed(account: u64) -> Seed {
     Seed::from_bytes(bytes)
 }
 
+/// Ids and keys are in no order, as a shop's random ones are. That is the worst case for the wallet's file.
+fn id_of(number: usize) -> String {
+    let scattered = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    format!("{scattered:016x}-{number}")
+}
+
 struct Setting<'a> {
     tally: &'a Path,
     dir: &'a Path,
     network: ClientFile,
+}
+
+impl Setting<'_> {
+    /// Other people's transactions, each with one note.
+    fn crowd(&self, rate: u32, seconds: u32) -> tokio::process::Command {
+        let mut command = tokio::process::Command::new(self.tally);
+        command.current_dir(self.dir).kill_on_drop(true);
+        command.args([
+            "bench-ledger",
+            "--cluster",
+            "net/operator",
+            "--out",
+            "crowd",
+        ]);
+        for (name, value) in [
+            ("--rate", rate),
+            ("--accounts", 2 * rate),
+            ("--seconds", seconds),
+        ] {
+            command.arg(name).arg(value.to_string());
+        }
+        command
+    }
 }
 
 /// As "p50 / p99 / longest", in ms.
@@ -64,7 +99,8 @@ fn spread(mut waits: Vec<Duration>) -> String {
 async fn main() -> Result<()> {
     let (args, dir) = (Args::parse(), tempfile::tempdir()?);
     let spec = NetworkSpec {
-        issuer: Some(seed(0).first_owner()),
+        // A crowd needs the issuer's key in the operator's folder.
+        issuer: matches!(args.job, Job::TopUps(_) | Job::Supply(_)).then(|| seed(0).first_owner()),
         funded: Some(Funded::new(FUNDED, 1 << 40, |it| {
             seed(it + 1).first_owner()
         })),
@@ -79,13 +115,15 @@ async fn main() -> Result<()> {
         LocalCluster::create(&args.tally, &dir.path().join("net"), Shape::default(), spec)?;
     cluster.start_all().await?;
     let setting = Setting {
-        tally: &args.tally,
+        tally: &args.tally.canonicalize()?,
         dir: dir.path(),
         network: ClientFile::read(&cluster.dir().join("client.json"))?,
     };
     match args.job {
         Job::Sales(args) => sales::run(&setting, args).await,
         Job::Notices(args) => notices::run(&setting, args).await,
+        Job::Supply(args) => supply::run(&setting, args).await,
+        Job::Export(args) => export::run(&setting, args).await,
         Job::TopUps(args) => top_ups::run(&setting, args).await,
     }
 }

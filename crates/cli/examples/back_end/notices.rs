@@ -25,6 +25,8 @@ use tokio::{
 use crate::{Setting, payers::Payers, seed, server::cpu_of, spread};
 
 const TICKS_A_SECOND: usize = 50;
+/// It opens its accounts first.
+const CROWD_OPENS_WITHIN: Duration = Duration::from_secs(8);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +38,9 @@ pub struct Args {
     /// Payments a second, each to another address of the list.
     #[arg(long, default_value_t = 30_000)]
     rate: usize,
+    /// Other people's transactions each second, all the while.
+    #[arg(long)]
+    crowd: Option<u32>,
     /// Before the restart, and again after it.
     #[arg(long, default_value_t = 10)]
     seconds: usize,
@@ -129,6 +134,19 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
         began.elapsed()
     );
 
+    let mut crowd = None;
+    if let Some(rate) = args.crowd {
+        let seconds = 2 * (args.seconds as u32 + CROWD_OPENS_WITHIN.as_secs() as u32);
+        let mut command = setting.crowd(rate, seconds);
+        crowd = Some(
+            command
+                .stdout(Stdio::piped())
+                .stderr(Stdio::null())
+                .spawn()?,
+        );
+        sleep(CROWD_OPENS_WITHIN).await;
+    }
+
     let (ticks, a_tick) = (
         2 * args.seconds * TICKS_A_SECOND,
         args.rate / TICKS_A_SECOND,
@@ -191,6 +209,11 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
         let (paid, told) = both().context("it was there")?;
         lags[usize::from(paid + Duration::from_secs(1) > killed_at && told > killed_at)]
             .push(told - paid);
+    }
+    if let Some(mut crowd) = crowd {
+        ensure!(crowd.try_wait()?.is_none(), "the crowd has ended early");
+        let said = String::from_utf8(crowd.wait_with_output().await?.stdout)?;
+        println!("The crowd: {}", said.lines().last().unwrap_or_default());
     }
     let [before, after] = lags.map(spread);
     println!(

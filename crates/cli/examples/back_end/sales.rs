@@ -19,10 +19,12 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::{Setting, payers::Payers, region, seed, server::Server, spread};
+use crate::{Setting, id_of, payers::Payers, region, seed, server::Server, spread};
 
 const TICKS_A_SECOND: usize = 50;
 const LONGEST_DRAIN: Duration = Duration::from_secs(180);
+/// Of a backlog. More would overload the pool.
+const PAID_TOGETHER: usize = 100_000;
 const MOST_CONNECTIONS: usize = 4000;
 
 #[derive(clap::Args)]
@@ -38,6 +40,9 @@ pub struct Args {
     /// Sales that are paid before the server starts.
     #[arg(long, default_value_t = 0)]
     backlog: usize,
+    /// Begin only once the backlog is posted, so that the wallet's file holds that many sales.
+    #[arg(long)]
+    after_backlog: bool,
     /// The round trip to the gateways.
     #[arg(long, default_value_t = 70)]
     away_ms: u64,
@@ -47,6 +52,9 @@ pub struct Args {
     /// Take `--events-webhook`, and not `--webhook`.
     #[arg(long)]
     events: bool,
+    /// Passed on to the server.
+    #[arg(long, requires = "events")]
+    events_per_post: Option<String>,
     /// Ask the server for each sale's link. Otherwise a sale has an id and a return address, and no stamp.
     #[arg(long)]
     links: bool,
@@ -85,7 +93,7 @@ async fn receive(sales: Arc<[Sale]>, takes: Duration) -> Result<String> {
             .payments
             .iter()
             .chain(post.events.iter().map(|it| &it.data));
-        for number in payments.filter_map(|it| it.request.as_ref()?.parse::<usize>().ok()) {
+        for number in payments.filter_map(|it| number_of(it.request.as_ref()?)) {
             _ = sales[number].posted.set(Instant::now());
         }
         if !takes.is_zero() {
@@ -101,6 +109,10 @@ async fn receive(sales: Arc<[Sale]>, takes: Duration) -> Result<String> {
     Ok(url)
 }
 
+fn number_of(id: &str) -> Option<usize> {
+    id.split_once('-')?.1.parse().ok()
+}
+
 fn amount_of(sale: usize) -> u64 {
     1 + sale as u64 % 97
 }
@@ -108,7 +120,7 @@ fn amount_of(sale: usize) -> u64 {
 fn unstamped(to: Address, sale: usize) -> PaymentRequest {
     PaymentRequest {
         amount: Some(amount_of(sale)),
-        id: Some(sale.to_string()),
+        id: Some(id_of(sale)),
         refundable: true,
         ..PaymentRequest::new(to)
     }
@@ -136,14 +148,17 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
     let receipts = sales.clone();
     let paid = move |it: usize| _ = receipts[it].paid.set(Instant::now());
     let payers = Arc::new(Payers::start(&setting.network, 16, paid)?);
-    for sale in 0..args.backlog {
-        payers.pay(sale, unstamped(shop, sale).payment(None)?);
+    for first in (0..args.backlog).step_by(PAID_TOGETHER) {
+        let part = first..args.backlog.min(first + PAID_TOGETHER);
+        for sale in part.clone() {
+            payers.pay(sale, unstamped(shop, sale).payment(None)?);
+        }
+        until_all(&sales[part], |it| &it.paid).await?;
     }
-    until_all(&sales[..args.backlog], |it| &it.paid).await?;
 
     let url = receive(sales.clone(), Duration::from_millis(args.receiver_ms)).await?;
     let far = region::away(&setting.network, Duration::from_millis(args.away_ms)).await?;
-    let options = [
+    let mut options = vec![
         if args.events {
             "--events-webhook"
         } else {
@@ -151,12 +166,22 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
         },
         &url,
     ];
+    options.extend((args.events_per_post.iter()).flat_map(|it| ["--events-per-post", it]));
     let (began, server) = (
         Instant::now(),
         Server::start(setting, &far, 1, &options).await?,
     );
     let (server, connections) = (Arc::new(server), Arc::new(Semaphore::new(MOST_CONNECTIONS)));
     server.call("balance", None).await?;
+    let answered = began.elapsed();
+    if args.after_backlog {
+        until_all(&sales[..args.backlog], |it| &it.posted).await?;
+        println!("The backlog was posted after {:.1?}", began.elapsed());
+    }
+    let (counted, cpu_before) = match args.after_backlog {
+        true => (live, server.cpu()?),
+        false => (sales.len(), Duration::ZERO),
+    };
     let (start, mut calls, mut idle) = (Instant::now(), JoinSet::new(), JoinSet::new());
     for server in vec![server.clone(); args.idle_waits] {
         idle.spawn(
@@ -178,15 +203,14 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
             calls.spawn(async move {
                 let _connection = connections.acquire().await?;
                 let terms =
-                    json!({"amount": amount_of(sale), "id": sale.to_string(), "expires_in": 900});
+                    json!({"amount": amount_of(sale), "id": id_of(sale), "expires_in": 900});
                 let link = server.call("requests", Some(terms)).await?;
                 let link: PaymentRequest = link["uri"].as_str().unwrap_or_default().parse()?;
                 payers.pay(sale, link.payment(None)?);
                 Ok((false, due.elapsed()))
             });
         }
-        let payout =
-            |it| json!({"to": payees[it % payees.len()], "amount": 1, "key": format!("out-{it}")});
+        let payout = |it| json!({"to": payees[it % payees.len()], "amount": 1, "key": id_of(it)});
         let (batch, server) = (Vec::from_iter(part(paid_out).map(payout)), server.clone());
         if !batch.is_empty() {
             calls.spawn(async move {
@@ -196,7 +220,13 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
                     answers.all(|it| it["status"] == "committed"),
                     "a payout was not made"
                 );
-                Ok((true, due.elapsed()))
+                let waited = due.elapsed();
+                // The wallet's file may not have its outcome yet.
+                if tick % 10 == 0 {
+                    let again = server.call("payments", Some(batch[0].clone())).await?;
+                    ensure!(again["repeat"] == true, "a payout was made twice");
+                }
+                Ok((true, waited))
             });
         }
     }
@@ -207,7 +237,7 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
         .collect::<Result<Vec<_>>>()?;
     until_all(&sales, |it| &it.posted).await?;
     until_all(&sales, |it| &it.paid).await?;
-    let cpu = server.cpu()?;
+    let cpu = server.cpu()? - cpu_before;
     let balance = (1 << 40) + (0..sales.len()).map(amount_of).sum::<u64>() - paid_out as u64;
     let found = server.call("balance", None).await?;
     ensure!(
@@ -222,8 +252,7 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
         posted().max().unwrap_or_default(),
     );
     println!(
-        "From its start: the balance after {:.2?}, the first post after {first:.2?}, the last after {last:.2?}",
-        start - began
+        "From its start: the balance after {answered:.2?}, the first post after {first:.2?}, the last after {last:.2?}"
     );
     let paid_in = sales[args.backlog..]
         .iter()
@@ -243,11 +272,13 @@ pub async fn run(setting: &Setting<'_>, args: Args) -> Result<()> {
         spread(waits(false)),
         spread(waits(true))
     );
-    println!("Receipt to webhook {}", spread(lags.collect()));
-    let each = cpu.as_secs_f64() * 1e6 / (sales.len() + paid_out).max(1) as f64;
+    let lags = Vec::from_iter(lags);
+    let each = cpu.as_secs_f64() * 1e6 / (counted + paid_out).max(1) as f64;
+    println!("The server's CPU: {cpu:.1?} for {counted} in and {paid_out} out, {each:.0} us each");
     println!(
-        "The server's CPU: {cpu:.1?} for {} in and {paid_out} out, {each:.0} us each",
-        sales.len()
+        "Receipt to webhook {}, and in the last tenth of the run {}",
+        spread(lags.clone()),
+        spread(lags[live - live / 10..].to_vec())
     );
     Ok(())
 }
