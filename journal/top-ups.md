@@ -30,7 +30,23 @@ A mint now waits for those before it only if together they could overflow the su
 
 The limit is about 340 ms: a round trip, a proof and half a block. In each run the supply grew by just the deposits.
 
-## Not built: bare mints and redemptions that share a transaction
+## Bare mints and redemptions
 
-A record with no outputs has 219 bytes for orders, which is about ten keys with their amounts. More need outputs that pay nothing. And to a released device, each key would have to look like a void, which it would report as failed, or like a payment.
-So they wait for a record that every device of the issuer reads. Until then the manual redeems each bank file as one sum.
+Each took a transaction, and the pacing of a chain allows about ten of those a second. Two things stood in the way of sharing. A record with no outputs has 219 bytes for orders. And the issuer's devices of 0.5.0 and 0.6.0 must go on reading its records, and must never carry out one of those keys again.
+
+| Option | Verdict |
+|---|---|
+| A new kind of order, behind a switch | It shuts out those devices, and 219 bytes hold only five to twelve keys |
+| A mint in the record for each key | They would count the sum for each. Their statement would be refused as damaged after mints, and would invent income after redemptions |
+| Each key as a void, and the amounts in an extension | They would call a mint failed that was made, and `again` would make it twice |
+| Outputs that pay nothing | This was my first plan. The kernel refuses a note of 0 |
+| A mint as a top-up of the issuer itself | It needs no trick, but redemptions have nothing like it |
+| **The sum under a made-up key, and under each key a payment of 1 to the issuer, with the amount in its memo** | Built. Each output brings the room for its key, so 1,024 share a transaction |
+
+It costs a note for each order, and a bulk claim for each block. Fewer than four waiting orders go singly as before, so a person at the command line never sees a stand-in.
+An issuer with a policy does not share, since its limits would count the stand-ins, and an approval is for one order.
+
+**The trap.** An overdraft is judged by the money that the account had when the order was given. Stand-ins take money out after that, so the last redemption of a balance would have failed for want of units that were on their way back.
+The mailbox is now read again after any transaction that has lent some. A test redeems and pays a balance down to 0.
+
+A device of 0.6.0 read two such transactions on a live network. It had the right balance, its statement added up, it refused one of their keys as `key_reused`, and it minted under a key of its own.

@@ -28,7 +28,7 @@ pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,
 };
 pub use payment_proof::{Delivery, PaymentProof, ProofError, ProvedPayment};
-pub use record::{Recorded, TYPICAL_RECORD_BYTES, Writer};
+pub use record::{Recorded, TYPICAL_RECORD_BYTES, Writer, is_stand_in};
 pub use request::{PaymentRequest, RequestError, RequestTerms, Stamp, StampedTerms};
 pub use subject::{
     Subject, folded, may_be_cut, payout_of, refund_prefix, refunded_under, request_of,

@@ -160,6 +160,9 @@ pub enum Action {
     /// The issuer pays with money that the same transaction mints. Records and the history have it as that
     /// payment, beside one mint for all of the transaction's top-ups, which is a form that every release reads.
     TopUp(Payment),
+    /// Nobody orders this. Mints or redemptions that share a transaction each pay the issuer itself 1, which
+    /// its next claim brings back.
+    Lent(u64),
 }
 
 impl Action {
@@ -184,7 +187,7 @@ impl Action {
             }
             Self::TopUp(payment) => Self::Pay(payment.clone()).check(keyring, account),
             Self::Govern(crate::Governance::SetPolicy(terms)) => Ok(terms.check()?),
-            Self::Unexplained(_) | Self::Fee(_) => Err(Forbidden::NoPower.into()),
+            Self::Unexplained(_) | Self::Fee(_) | Self::Lent(_) => Err(Forbidden::NoPower.into()),
             _ => Ok(()),
         }
     }
@@ -218,6 +221,7 @@ impl Action {
             Self::Pay(Payment { amount, .. })
             | Self::Redeem(amount)
             | Self::Unexplained(amount)
+            | Self::Lent(amount)
             | Self::Fee(amount) => *amount,
             Self::Hold(it) => it.total(),
             Self::Mint(_) | Self::TopUp(_) | Self::Rotate | Self::Capture(_) | Self::Govern(_) => 0,

@@ -170,12 +170,11 @@ impl SupplyChange {
             ends_at_expiry: true,
             ..Terms::default()
         };
-        let commit = api
-            .wallet
-            .order_on(terms, key.clone(), action.clone())
-            .await;
-        count_order(commit.as_ref());
-        Ok(Json(commit_json(&api.wallet, &key, &action, &commit?)))
+        Ok(Json(
+            api.order_each(vec![Ok((terms, key, action))])
+                .await?
+                .remove(0)?,
+        ))
     }
 }
 

@@ -71,3 +71,67 @@ async fn deposits_from_many_callers_are_minted_and_paid_once_also_from_a_backup(
     );
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn mints_and_redemptions_from_many_callers_keep_their_keys_and_amounts_also_from_a_backup() {
+    let (town, issuer) = Town::start().await;
+    let backup = std::fs::read(&issuer.file).unwrap();
+    let server = Server::start(&issuer).await;
+    let supply = server.ok("GET /v1/supply", json!({})).await["supply"]
+        .as_u64()
+        .unwrap();
+    let change = |it: u64| match it < 40 {
+        true => (
+            "POST /v1/mints",
+            json!({"amount": 100 + it, "key": format!("file:{it}")}),
+        ),
+        false => (
+            "POST /v1/redemptions",
+            json!({"amount": it, "key": format!("file:{it}")}),
+        ),
+    };
+    for numbers in [0..40, 40..80] {
+        join_all(
+            numbers
+                .map(change)
+                .map(|(call, body)| server.ok(call, body)),
+        )
+        .await;
+    }
+    server.kill().await;
+
+    std::fs::write(&issuer.file, backup).unwrap();
+    let server = Server::start(&issuer).await;
+    for (call, body) in (0..80).map(change) {
+        let again = server.ok(call, body.clone()).await;
+        assert!(
+            again["repeat"] == true && again["amount"] == body["amount"],
+            "{again}"
+        );
+    }
+    let other = json!({"amount": 1, "key": "file:7"});
+    assert_eq!(
+        server.ask("POST /v1/mints", other).await.1["code"],
+        "key_reused"
+    );
+    let grown = (100..140).sum::<u64>() - (40..80).sum::<u64>();
+    assert_eq!(
+        server.ok("GET /v1/supply", json!({})).await["supply"],
+        supply + grown
+    );
+    let statement = server.ok("GET /v1/statement?limit=1000", json!({})).await;
+    let rows = statement["movements"].as_array().unwrap();
+    for (number, (_, body)) in (0..80).map(change).enumerate() {
+        let row = rows.iter().find(|it| it["key"] == body["key"]).unwrap();
+        let kind = if number < 40 { "minted" } else { "redeemed" };
+        assert!(
+            row["kind"] == kind && row["amount"] == body["amount"],
+            "{row}"
+        );
+    }
+    assert!(!rows.iter().any(|it| it["kind"] == "received"));
+    for list in ["GET /v1/incoming", "GET /v1/arrivals"] {
+        assert_eq!(server.ok(list, json!({})).await["payments"], json!([]));
+    }
+    town.network.finish().await;
+}

@@ -12,7 +12,7 @@ use rand::{
     distr::{Alphanumeric, SampleString},
 };
 use tally_api::{Cause, Refusal};
-use tally_kernel::{AccountState, Draft, InputNote, KernelError, Moment, SignedIntent};
+use tally_kernel::{AccountState, Draft, Forbidden, InputNote, KernelError, Moment, SignedIntent};
 use tally_protocol::Supply;
 use tally_timing::{RESTART, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP};
 
@@ -21,15 +21,18 @@ use super::{
     chain::{Attempt, Device, Goal},
     clock::to_ms,
     expiry::VoidTime,
+    issuing::minted_by,
     orders::{Stage, Voiding},
     paths::Inputs,
-    top_ups::minted_by,
     work::Step,
 };
 use crate::{
     Action, Authorisation, Failure, Key, Order, Payment,
     keys::Epoch,
-    record::{ClaimedNote, Envelope, Extension, Record, VOID_ROOM, listed_bytes, record_nonce},
+    record::{
+        ClaimedNote, Envelope, Extension, Record, VOID_ROOM, are_shared, listed_bytes,
+        record_nonce, stand_ins,
+    },
 };
 
 /// A reclaim moment counts from the attempt's deadline, since it can commit that late. So that the
@@ -134,7 +137,7 @@ impl Step<'_> {
         let others = plan
             .orders
             .iter()
-            .filter(|it| it.action.output_count() == 0);
+            .filter(|it| it.action.output_count() == 0 && !are_shared(&plan.orders));
         let mut used: usize = others.map(|it| listed_bytes(&it.key)).sum();
         let keys = self.work.orders.to_void().map(|it| &it.order.key);
         let fits = |key: &&Key| {
@@ -217,21 +220,28 @@ impl Step<'_> {
                 .orders
                 .push((Key::of_shared_mint(rng.random()), Action::Mint(amount)));
         }
-        for Order { key, action, .. } in &plan.orders {
-            match action {
+        let listed = match are_shared(&plan.orders) {
+            // A policy would count the stand-ins as payments. The plan is cut down to one order.
+            true if self.is_ruled(plan) => return Err(Forbidden::NoPower.into()),
+            true => stand_ins(&plan.orders, keys.address_of(generation), rng.random()),
+            false => {
+                Vec::from_iter((plan.orders.iter()).map(|it| (it.key.clone(), it.action.clone())))
+            }
+        };
+        for (key, action) in listed {
+            match &action {
                 Action::TopUp(payment) => {
-                    record
-                        .orders
-                        .push((key.clone(), Action::Pay(payment.clone())));
+                    record.orders.push((key, Action::Pay(payment.clone())));
                     continue;
                 }
                 Action::Mint(amount) => draft.supply = Supply::Mint(*amount),
                 Action::Redeem(amount) => draft.supply = Supply::Redeem(*amount),
-                Action::Rotate => draft.new_owner = keys.owner_after(key).expect("it was learned"),
+                Action::Rotate => draft.new_owner = keys.owner_after(&key).expect("it was learned"),
                 Action::Hold(_) => record.starts.push(self.start_of_hold()),
                 Action::Capture(_)
                 | Action::Govern(_)
                 | Action::Unexplained(_)
+                | Action::Lent(_)
                 | Action::Fee(_) => {}
                 Action::Pay(payment) => {
                     let moment = |blocks| match self.reclaim_ms(blocks) {
@@ -241,7 +251,7 @@ impl Step<'_> {
                     record.moments.extend(payment.reclaim_after.map(moment));
                 }
             }
-            record.orders.push((key.clone(), action.clone()));
+            record.orders.push((key, action));
         }
         let voids = plan.voids.iter().map(|key| (key.clone(), Action::Rotate));
         record.orders.extend(voids);
@@ -289,8 +299,10 @@ impl Step<'_> {
     }
 
     fn has_only_lookalikes_of_rows(&self, orders: &[Order]) -> bool {
-        let looks_like_one =
-            |it: &Order| it.action.payment().and(crate::payout_of(&it.key)).is_some();
+        let looks_like_one = |it: &Order| {
+            (it.action.payment().is_some() || are_shared(orders))
+                && crate::payout_of(&it.key).is_some()
+        };
         let mut pending = orders.iter().filter_map(|it| self.work.orders.get(&it.key));
         orders.iter().any(looks_like_one) && !pending.any(|it| it.precondition.is_row)
     }

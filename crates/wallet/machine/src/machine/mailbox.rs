@@ -33,6 +33,8 @@ pub(super) struct Mailbox {
     pub read_after: CallId,
     /// The last call that reached the end.
     pub read: CallId,
+    /// The first call after the account last [lent](crate::Action::Lent) itself money.
+    pub lent_before: CallId,
     /// What was read before may lack notes: see [`Wallet::set_missing_notes`].
     pub may_miss_notes: bool,
     /// An order needs more money than has been found so far.

@@ -8,15 +8,16 @@ use tally_protocol::{BULK_CLAIM_NOTES, MAX_NOTES};
 use tally_timing::RETRY_PAUSE;
 
 use super::{
+    CallId,
     build::Plan,
     calls::pause,
     cap_room::CapRoom,
     chain::{Attempt, Goal, MAX_CHAIN},
     clock::to_ms,
+    issuing::{is_top_up, stand_in_cost},
     notes::Entry,
     orders::{Brevity, Pending},
     paths::Inputs,
-    top_ups::is_top_up,
     turns::LONGEST_PAUSE,
     turns::Priority,
     work::Step,
@@ -122,10 +123,9 @@ impl Step<'_> {
     }
 
     fn front_run(&self) -> impl Iterator<Item = &Pending> {
-        let has_top_ups = self.work.orders.waiting().next().is_some_and(is_top_up);
-        let top_ups = has_top_ups.then(|| self.front_top_ups());
-        let others = (!has_top_ups).then(|| self.front_others());
-        (top_ups.into_iter().flatten()).chain(others.into_iter().flatten())
+        let shared = self.front_supply_changes();
+        let others = shared.is_empty().then(|| self.front_others());
+        shared.into_iter().chain(others.into_iter().flatten())
     }
 
     /// The run of payments and holds at the front, past the captures and top-ups among them, or one order of another
@@ -187,7 +187,7 @@ impl Step<'_> {
         }
         let (size, total) = self.front_run().fold((0, 0u64), |(size, total), it| {
             (
-                size + it.order.action.output_count(),
+                size + it.order.action.output_count().max(1),
                 total.saturating_add(it.order.action.cost()),
             )
         });
@@ -232,10 +232,22 @@ impl Step<'_> {
         let mut last_list = None;
         for pending in self.front_run() {
             let begins = mem::replace(&mut last_list, pending.list) != pending.list;
-            if (begins || pending.list.is_none()) && funds < self.work.orders.lists.needs(pending) {
+            let (cost, lent) = (
+                pending.order.action.cost(),
+                stand_in_cost(&pending.order.action),
+            );
+            // An order that stays alone needs no stand-in.
+            let lent_too = if plan.orders.is_empty() { 0 } else { lent };
+            let needs = self
+                .work
+                .orders
+                .lists
+                .needs(pending)
+                .saturating_add(lent_too);
+            if (begins || pending.list.is_none()) && funds < needs {
                 break;
             }
-            funds = funds.saturating_sub(pending.order.action.cost());
+            funds = funds.saturating_sub(cost).saturating_sub(lent);
             plan.goal = Goal::Orders;
             plan.deadline_ms = plan.deadline_ms.min(self.deadline_of(pending));
             plan.orders.push(pending.order.clone());
@@ -243,11 +255,16 @@ impl Step<'_> {
         Some(plan)
     }
 
+    /// Calls from this one on find all the money that the account had when the order was given.
+    fn funds_since(&self, pending: &Pending) -> CallId {
+        pending.since.max(self.work.mailbox.lent_before)
+    }
+
     /// Whether the wallet knows all the money that the account had when the order was given.
     fn has_looked_for(&self, pending: &Pending) -> bool {
         let currency = &self.work.account.currency;
         // A note that is known to be spent may have gone to another device of this account.
-        currency.covers >= pending.since
+        currency.covers >= self.funds_since(pending)
             && self.work.mailbox.read >= currency.from
             && !self.work.mailbox.may_miss_notes
             && self.core.notes.spent().next().is_none()
@@ -266,8 +283,9 @@ impl Step<'_> {
             return;
         }
         let riding = self.work.chain.attempts.iter().flat_map(|it| &it.keys);
-        let costs = riding.map(|key| Some(self.work.orders.get(key)?.order.action.cost()));
-        let costs = costs.map(|it| it.unwrap_or(u64::MAX));
+        let actions = riding.map(|key| Some(&self.work.orders.get(key)?.order.action));
+        let lent = |it: &Action| u64::from(it.shares_with(it));
+        let costs = actions.map(|it| it.map_or(u64::MAX, |it| it.cost().saturating_add(lent(it))));
         let most = costs.fold(at_hand, u64::saturating_add);
         let overdrafts = front().filter(is_doubtful);
         let overdrafts = overdrafts.filter(|it| it.order.action.cost() > most);
@@ -318,7 +336,7 @@ impl Step<'_> {
         deadline_ms: u64,
     ) -> ControlFlow<Option<Plan>> {
         let first = self.work.orders.waiting().next().expect("it is short");
-        let (key, since) = (first.order.key.clone(), first.since);
+        let (key, since) = (first.order.key.clone(), self.funds_since(first));
         let is_last_word = self.has_looked_for(first) && !self.has_orders_under_way();
         if self.work.account.checked < since {
             self.work.mark_stale(self.core);

@@ -9,12 +9,12 @@ use tally_protocol::{CheckedReceipt, Intent};
 use super::{
     BlockMark, Change, Done, Event, HeldNote, Settled,
     chain::Serial,
+    issuing::tops_up,
     orders::Pending,
-    top_ups::tops_up,
     work::{Step, unsound},
 };
 use crate::{
-    Failure, Key,
+    Action, Failure, Key,
     keys::Epoch,
     record::{Envelope, Extension, Record, take_voids},
 };
@@ -156,6 +156,9 @@ impl Step<'_> {
         let mut orders = self.orders_of(&opened);
         let voided = take_voids(&mut orders, rotated);
         self.keep_sent_notes(&opened, &orders);
+        if orders.iter().any(|it| matches!(it.action, Action::Lent(_))) {
+            self.work.mailbox.lent_before = self.core.next_call;
+        }
         let settled = Arc::new(Settled {
             denies_rows: opened.record.extension == Some(Extension::NoRows),
             writer: opened.envelope.writer(&self.core.keys, state.nonce),

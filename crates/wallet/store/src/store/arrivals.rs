@@ -63,7 +63,8 @@ impl Book {
             && let Some(row) = rows.next()?
         {
             let held: HeldNote = column(row, 0)?;
-            if held.note.recipient == account && held.note.condition == Condition::Final {
+            let is_income = held.note.recipient == account && !crate::is_stand_in(&held.note);
+            if is_income && held.note.condition == Condition::Final {
                 let paid = judge.judge(0, &held)?;
                 found.push(Arrival {
                     cursor: cursor_of(&held),

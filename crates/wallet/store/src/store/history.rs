@@ -313,6 +313,9 @@ pub(super) fn split(memo: &str) -> (String, Option<String>) {
 
 /// A hold pays no request, whatever its memo says.
 pub(super) fn split_memo_of(note: &Note) -> (String, Option<String>) {
+    if crate::is_stand_in(note) {
+        return Default::default();
+    }
     let (memo, request) = split(&note.memo);
     (memo, request.filter(|_| note.hold().is_none()))
 }
@@ -325,6 +328,7 @@ pub(super) fn received(genesis: &Genesis, held: HeldNote, status: Status) -> Ent
         kind: match held.note.condition {
             Condition::Hold(_) => Kind::Held,
             Condition::Change { .. } => Kind::Returned,
+            _ if crate::is_stand_in(&held.note) => Kind::Returned,
             Condition::Final | Condition::Reclaimable(_) => Kind::Received,
         },
         status,
@@ -399,6 +403,7 @@ impl ShownOrder {
             Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
             Action::Govern(_) => (Kind::Governed, 0, String::new(), None),
             Action::Fee(amount) => (Kind::Fee, amount, String::new(), None),
+            Action::Lent(amount) => (Kind::Held, amount, String::new(), None),
             Action::Unexplained(amount) => (Kind::Sent, amount, String::new(), None),
             Action::Hold(it) => (Kind::Held, it.total(), it.memo, Some(it.to)),
             Action::Capture(it) if it.amount == 0 => (Kind::Released, 0, String::new(), None),

@@ -121,6 +121,7 @@ impl Book {
     ) -> Result<Option<u64>, Error> {
         Ok(match held.note.hold() {
             _ if held.note.recipient != *account || held.note.change_of().is_some() => None,
+            _ if crate::is_stand_in(&held.note) => None,
             Some(_) => Some(self.amount_taken(held)?).filter(|it| *it > 0),
             None => Some(held.note.amount),
         })

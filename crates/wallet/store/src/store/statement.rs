@@ -34,9 +34,9 @@ pub enum MovementKind {
     Minted,
     Redeemed,
     Fee,
-    /// Set aside in a hold or a mandate.
+    /// Set aside in a hold or a mandate, or for mints or redemptions that share a transaction.
     Held,
-    /// What was not captured of one has come back.
+    /// What was set aside and not captured has come back.
     Returned,
 }
 
@@ -323,6 +323,7 @@ impl Book {
                 (Condition::Change { .. }, _) | (Condition::Hold(_), false) => {
                     (MovementKind::Returned, None)
                 }
+                (_, true) if crate::is_stand_in(note) => (MovementKind::Returned, None),
                 (_, false) => (MovementKind::Reclaimed, None),
                 (_, true) => (MovementKind::Received, note.return_address),
             };
@@ -360,6 +361,7 @@ impl Book {
                 (Action::Mint(amount), _) => summary.movement(MovementKind::Minted, amount),
                 (Action::Redeem(amount), _) => summary.movement(MovementKind::Redeemed, amount),
                 (Action::Fee(amount), _) => summary.movement(MovementKind::Fee, amount),
+                (Action::Lent(amount), _) => summary.movement(MovementKind::Held, amount),
                 (Action::Unexplained(amount), _) => summary.movement(MovementKind::Sent, amount),
                 _ => return None,
             };

@@ -44,7 +44,7 @@ fn helpfulness(error: &KernelError) -> u8 {
 
 impl Step<'_> {
     /// Those of the state at the chain's end.
-    fn rules_to_build_on(&self) -> Option<&Arc<Rules>> {
+    pub(in crate::machine) fn rules_to_build_on(&self) -> Option<&Arc<Rules>> {
         match self.work.chain.attempts.back() {
             Some(last) => last.signed.witness.ruled.as_ref()?.after.as_ref(),
             None => self.core.progress.rules.as_ref(),
