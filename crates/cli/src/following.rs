@@ -59,7 +59,11 @@ impl Following {
         let (reader, advice) = (&self.ledger.reader, self.advice);
         let height = after.split_once('-').map_or(after, |(height, _)| height);
         let is_bare = height == after;
-        let height: u64 = height.parse().context("--after takes a line's cursor")?;
+        let height: u64 = height.parse().ok().with_context(|| {
+            format!(
+                "--after takes a line's cursor, such as 5120-9f2c41d07be35a18, and not {after:?}"
+            )
+        })?;
         // A first answer may be stale, so the chain ends only where it is seen to grow.
         let mut end = self.first.height;
         while end < height {

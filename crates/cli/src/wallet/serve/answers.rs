@@ -46,6 +46,8 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Parameters<T> 
     type Rejection = ErrorReport;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ErrorReport> {
-        Ok(Self(Query::try_from_uri(&parts.uri)?.0))
+        // Its causes only repeat it.
+        let refuse = |why| ErrorReport::new("invalid", format_args!("{why}"));
+        Ok(Self(Query::try_from_uri(&parts.uri).map_err(refuse)?.0))
     }
 }
