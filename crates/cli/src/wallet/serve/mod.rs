@@ -75,10 +75,14 @@ pub struct Args {
     /// Post each claimed payment there, signed, until it answers 2xx. It is https or on this machine.
     #[arg(long, value_name = "URL", group = "webhooks")]
     webhook: Option<reqwest::Url>,
-    /// Post every event there in the same way, up to 1,000 at a time: payments received, made, failed
-    /// and refunded, and requests that expire or are withdrawn.
+    /// Post every event there in the same way: payments received, made, failed and refunded, and
+    /// requests that expire or are withdrawn.
     #[arg(long, value_name = "URL", group = "webhooks")]
     events_webhook: Option<reqwest::Url>,
+    /// The most events in one post. Each takes about 700 bytes, and many proxies refuse over 1 MB.
+    #[arg(long, value_name = "COUNT", default_value_t = 1000, requires = "events_webhook",
+        value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    events_per_post: u16,
     /// Holds the secret that signs webhooks, and is made if it is missing. [default: the wallet's
     /// file with -webhook-secret added]
     #[arg(long, value_name = "FILE", requires = "webhooks")]
@@ -132,8 +136,14 @@ pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
         .webhook
         .map(|url| Webhook::new(url, &secret_file, file(None, WEBHOOK_CURSOR), args.payers));
     let webhook = webhook.transpose()?;
-    let event_webhook = (args.events_webhook)
-        .map(|url| EventWebhook::new(url, &secret_file, file(None, EVENTS_CURSOR)));
+    let event_webhook = (args.events_webhook).map(|url| {
+        EventWebhook::new(
+            url,
+            &secret_file,
+            file(None, EVENTS_CURSOR),
+            args.events_per_post.into(),
+        )
+    });
     let event_webhook = event_webhook.transpose()?;
     let keeps_events = event_webhook.is_some() || open.read(Book::keeps_events).await?;
     let listener = tally_node::bind(args.listen)?;

@@ -136,7 +136,7 @@ paths:
   /v1/mints:
     post:
       operationId: mint
-      summary: Add money to the issuer's account. The amount is public
+      summary: Add money to the issuer's account. Calls that wait together share a transaction, whose sum is public
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SupplyChange"}}}
@@ -148,7 +148,7 @@ paths:
   /v1/redemptions:
     post:
       operationId: redeem
-      summary: Take money out of circulation from the issuer's account
+      summary: Take money out of circulation from the issuer's account. Calls that wait together share a transaction
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SupplyChange"}}}
@@ -752,7 +752,7 @@ components:
       required: [type, events, cursor]
       properties:
         type: {type: string, enum: [events]}
-        events: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Event"}}
+        events: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Event"}}
         cursor: {type: string}
     TopUp:
       type: object

@@ -25,9 +25,9 @@ use super::{
     OpenWallet,
     driver::{Driver, Input, Sender},
     live::unreachable,
-    run_on,
+    read_on, run_early, run_on,
 };
-use crate::{Book, Error, Incoming, Movement, Time};
+use crate::{Book, Error, Incoming, Movement, Store, Time};
 
 /// One more than may lie.
 const GATEWAYS: usize = 2;
@@ -218,8 +218,7 @@ impl OpenWallet {
         &self,
         read: impl FnOnce(&Book, u64) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        self.with(|it| read(it.store.book(), it.store.listed.agreed()))
-            .await
+        read_on(&self.inputs, |it| read(it.book(), it.listed.agreed())).await
     }
 
     /// A reader's cursor never goes back, so it passes another device's claim of a note that this
@@ -396,22 +395,6 @@ impl Driver {
         })
     }
 
-    fn compare(&self, gateway: &str, page: PositionsPage) -> Result<Stretch, Error> {
-        let end = page.next_position.min(self.wallet.progress().cursor);
-        let range = self.store.listed.next_for(gateway)..end;
-        let known = BTreeSet::from_iter(self.store.book().notes_in(&range)?);
-        let is_unknown = |at: &u64| range.contains(at) && !known.contains(at);
-        let mut unknown = page.positions.iter().copied().filter(is_unknown);
-        let wanted = unknown.by_ref().take(NOTES_A_PAGE).collect();
-        let first_left = unknown.next();
-        Ok(Stretch {
-            range: range.start..first_left.unwrap_or(end),
-            unknown: wanted,
-            has_notes: !page.positions.is_empty(),
-            more: page.more || first_left.is_some(),
-        })
-    }
-
     /// Whether the stretch held a note that was left out. It then counts only when it is listed
     /// again, so that the file never says "listed" before it has the note.
     fn settle(
@@ -450,23 +433,55 @@ impl Driver {
     }
 }
 
+/// The file has every note before `cursor` that the wallet has read.
+fn compare(
+    store: &Store,
+    gateway: &str,
+    page: PositionsPage,
+    cursor: u64,
+) -> Result<Stretch, Error> {
+    let end = page.next_position.min(cursor);
+    let range = store.listed.next_for(gateway)..end;
+    let known = BTreeSet::from_iter(store.book().notes_in(&range)?);
+    let is_unknown = |at: &u64| range.contains(at) && !known.contains(at);
+    let mut unknown = page.positions.iter().copied().filter(is_unknown);
+    let wanted = unknown.by_ref().take(NOTES_A_PAGE).collect();
+    let first_left = unknown.next();
+    Ok(Stretch {
+        range: range.start..first_left.unwrap_or(end),
+        unknown: wanted,
+        has_notes: !page.positions.is_empty(),
+        more: page.more || first_left.is_some(),
+    })
+}
+
 /// Whether it found a note. Any trouble leaves the rest for the next time.
 async fn list_again(inputs: &Sender<Input>, link: &Link, min_height: u64) -> bool {
     let ask = async |call: Call| Some(link.call(call.at_least(min_height)).await.ok()?.answer);
     let page = async || {
         let [first, second, third] = [link.clone(), link.clone(), link.clone()];
-        let call = run_on(inputs, move |it| Ok(it.next_to_list(first.address())));
+        let call = run_early(
+            inputs,
+            |_| true,
+            move |it| Ok(it.next_to_list(first.address())),
+        );
         let page = ask(call.await.ok()??).await?.try_into().ok()?;
-        let stretch = run_on(inputs, move |it| it.compare(second.address(), page));
+        let cursor = run_early(inputs, |_| true, |it| Ok(it.wallet.progress().cursor));
+        let cursor = cursor.await.ok()?;
+        let stretch = read_on(inputs, move |it| {
+            compare(it, second.address(), page, cursor)
+        });
         let stretch = stretch.await.ok()?;
         let unknown = match stretch.unknown.clone() {
             none if none.is_empty() => None,
             some => Some(ask(Call::NotePaths(some)).await?.try_into().ok()?),
         };
-        let more = stretch.more;
-        let found = run_on(inputs, move |it| {
-            it.settle(third.address(), stretch, unknown)
-        });
+        let (more, lacks_none) = (stretch.more, unknown.is_none());
+        let found = run_early(
+            inputs,
+            move |_| lacks_none,
+            move |it| it.settle(third.address(), stretch, unknown),
+        );
         Some((found.await.ok()?, more))
     };
     let mut found_any = false;

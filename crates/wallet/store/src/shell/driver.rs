@@ -4,6 +4,8 @@
 #[cfg_attr(not(target_family = "wasm"), path = "driver/on_thread.rs")]
 mod host;
 mod release;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::VecDeque, iter, mem, ops::ControlFlow, path::Path, sync::Arc, time::Duration,
@@ -33,9 +35,17 @@ use crate::{
 /// While page after page of notes comes in, they are saved together this often.
 const SAVE_PAGES_EVERY: Duration = HICCUP.saturating_mul(3);
 
+pub(super) type Job = Box<dyn FnOnce(&mut Driver) + Send>;
+/// It is given the error instead if the wallet has stopped.
+pub(super) type Read = Box<dyn FnOnce(Result<&Store, Error>) + Send>;
+
 pub(super) enum Input {
     /// A caller's job. It runs only when the file holds every outcome that the wallet knows.
-    Run(Box<dyn FnOnce(&mut Driver) + Send>),
+    Run(Job),
+    /// A job that sees for itself whether it [must wait for the file](Driver::run_early).
+    Early(Job),
+    /// It runs once the file holds all that the wallet knew when it came, while the wallet goes on.
+    Read(Read),
     Reply(CallId, Box<Result<Response, Refusal>>),
     /// A long write has ended.
     #[cfg_attr(target_family = "wasm", expect(dead_code))]
@@ -75,6 +85,8 @@ pub(super) struct Driver {
     /// The leaps of the chain clock up to the last header for which the file has a date.
     dated_leaps: u32,
     until_written: Vec<Answer<()>>,
+    /// They follow the next write.
+    pub reads: Vec<Read>,
     prover: Option<Arc<Prover>>,
     pub signer: Option<Arc<dyn Signer>>,
     pub outputs: Outputs,
@@ -126,6 +138,7 @@ impl Driver {
             backdated: None,
             dated_leaps: 0,
             until_written: Vec::new(),
+            reads: Vec::new(),
             withdrawn_by_loss: Vec::new(),
             owed_voids: OwedVoids::default(),
             tried_shutouts: Vec::new(),
@@ -185,7 +198,7 @@ impl Driver {
 
     fn take_first_call(&mut self, first: Option<Input>) {
         match first {
-            Some(Input::Run(job)) => job(self),
+            Some(Input::Run(job) | Input::Early(job)) => job(self),
             other => self.queue.extend(other),
         }
     }
@@ -208,7 +221,7 @@ impl Driver {
         }
         // Jobs go first, as if the replies had come later, so that one write serves them all.
         self.queue.make_contiguous().sort_by_key(|it| match it {
-            Input::Run(_) => 0,
+            Input::Run(_) | Input::Early(_) | Input::Read(_) => 0,
             Input::Reply(..) | Input::Written => 1,
             Input::Close(_) => 2,
         });
@@ -220,11 +233,12 @@ impl Driver {
                     self.queue.push_front(input);
                     self.turn_or_stop();
                 }
-                Input::Close(_) if !self.until_written.is_empty() => {
+                Input::Close(_) if !self.until_written.is_empty() || !self.reads.is_empty() => {
                     self.queue.push_front(input);
                     self.turn_or_stop();
                 }
-                Input::Run(job) => job(self),
+                Input::Run(job) | Input::Early(job) => job(self),
+                Input::Read(read) => self.reads.push(read),
                 Input::Reply(call, reply) if self.waiters.stopped.is_none() => {
                     let (now, mut exchange) = (self.now(), self.exchange());
                     Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
@@ -299,12 +313,30 @@ impl Driver {
             _ = answer.send(self.waiters.stopped.clone().map_or(Ok(()), Err));
         }
         if let Some(error) = self.waiters.stopped.clone() {
+            (self.reads.drain(..)).for_each(|read| read(Err(error.clone())));
             self.waiters.fail(|key| match (key, &error) {
                 (None, _) | (_, Error::LockedOut) => error.clone(),
                 // An attempt may be on its way.
                 (Some(key), _) => Error::Unknown(key, error.to_string()),
             });
         }
+    }
+
+    /// Runs `job` at once if the file lacks nothing, or only routine that the job `can_do_without`: new
+    /// notes, and news of orders that this device was given. Otherwise it follows a write, and keeps its place.
+    pub fn run_early(&mut self, can_do_without: impl FnOnce(&Self) -> bool, job: Job) {
+        let is_routine = |it: &Change| match it {
+            Change::Note(_) | Change::Progress(_) | Change::Ordered(_) => true,
+            Change::Settled(it) => it.own && it.voided.is_empty(),
+            _ => false,
+        };
+        if !self.has_outputs()
+            || (self.outputs.unsaved.iter().all(is_routine) && can_do_without(self))
+        {
+            return job(self);
+        }
+        self.queue.push_front(Input::Run(job));
+        self.turn_or_stop();
     }
 
     fn has_outputs(&self) -> bool {

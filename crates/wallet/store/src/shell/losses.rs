@@ -27,7 +27,10 @@ pub struct Loss {
 impl OpenWallet {
     /// Once for each time that the wallet finds the network to have lost blocks.
     pub async fn take_news_of_loss(&self) -> Result<Option<Loss>, Error> {
-        self.with(|driver| {
+        let has_none = |it: &super::Driver| {
+            !it.store.memory.has_news_of_loss && it.withdrawn_by_loss.is_empty()
+        };
+        super::run_early(&self.inputs, has_none, |driver| {
             let can_void = driver.can_void();
             let Driver {
                 store,

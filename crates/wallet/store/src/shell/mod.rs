@@ -60,7 +60,7 @@ use tally_kernel::Address;
 use tally_protocol::{CheckedHeader, Genesis, HeaderChecker};
 use tokio::sync::{broadcast, oneshot};
 
-use self::driver::{Driver, Input, Sender};
+use self::driver::{Driver, Input, Job, Sender};
 pub(crate) use self::{
     admission::Prepared,
     clock::{Clock, SystemClocks},
@@ -86,7 +86,9 @@ pub use self::{
     supply::{SupplyAt, supply_at},
     tiers::Limits,
 };
-use crate::{Balance, Book, Error, Event, Incoming, Keys, Passphrase, Seed, store::Unpublished};
+use crate::{
+    Balance, Book, Error, Event, Incoming, Keys, Passphrase, Seed, Store, store::Unpublished,
+};
 pub(crate) use crate::{CheckedHistory, folded, request_of};
 
 /// A subscriber that falls further behind misses events. No outcome depends on them.
@@ -403,12 +405,42 @@ async fn run_on<T: Send + 'static>(
     inputs: &Sender<Input>,
     job: impl FnOnce(&mut Driver) -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
+    run_as(inputs, Input::Run, job).await
+}
+
+/// A busy wallet takes the network's replies during a write, and [`run_on`] then costs it another write
+/// during which it takes none. This spares that [where it can](Driver::run_early).
+async fn run_early<T: Send + 'static>(
+    inputs: &Sender<Input>,
+    can_do_without: impl FnOnce(&Driver) -> bool + Send + 'static,
+    job: impl FnOnce(&mut Driver) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let input = |job| Input::Early(Box::new(|it| it.run_early(can_do_without, job)));
+    run_as(inputs, input, job).await
+}
+
+async fn run_as<T: Send + 'static>(
+    inputs: &Sender<Input>,
+    input: impl FnOnce(Job) -> Input,
+    job: impl FnOnce(&mut Driver) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
     let (answer, result) = oneshot::channel();
     let job = move |driver: &mut Driver| {
         let stopped = driver.waiters.stopped.clone();
         _ = answer.send(stopped.map_or_else(|| job(driver), Err));
     };
-    _ = inputs.send(Input::Run(Box::new(job)));
+    _ = inputs.send(input(Box::new(job)));
+    result.await.map_err(|_| Error::Closed)?
+}
+
+/// Runs `read` once the file holds all that the wallet knows now. The wallet need not stop for it.
+async fn read_on<T: Send + 'static>(
+    inputs: &Sender<Input>,
+    read: impl FnOnce(&Store) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let (answer, result) = oneshot::channel();
+    let read = move |store: Result<&Store, Error>| _ = answer.send(store.and_then(read));
+    _ = inputs.send(Input::Read(Box::new(read)));
     result.await.map_err(|_| Error::Closed)?
 }
 

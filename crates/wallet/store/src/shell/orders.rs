@@ -5,8 +5,8 @@ use std::{collections::HashMap, slice, time::Duration};
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
 use super::{
-    OpenWallet, Prepared, call, driver::Driver, request_of, saving::LONG_WRITE, tries::NewTry,
-    waiters::Caller,
+    OpenWallet, Prepared, call, driver::Driver, request_of, run_early, saving::LONG_WRITE,
+    tries::NewTry, waiters::Caller,
 };
 use crate::{
     Action, Commit, Error, Event, Failure, Fate, Governance, Key, Order, OrderError, Payment,
@@ -117,7 +117,12 @@ if is_veto && commit.repeat && self.policy().await?.recovery.is_some() {
         orders: Vec<(Terms, Key, Action)>,
     ) -> Vec<impl Future<Output = Result<Commit, Error>>> {
         let (given, given_at) = (orders.clone(), call::began());
-        let placed = self.with(move |driver| {
+        let keys = (orders.iter()).map(|it| request_of(&it.2).is_none().then(|| it.1.clone()));
+        // An order is in the file before it is sent, so no routine news can be of a key that is not.
+        let keys = Option::<Vec<_>>::from_iter(keys);
+        let are_new =
+            move |it: &Driver| keys.is_some_and(|keys| it.store.book().has_none_of(&keys));
+        let placed = run_early(&self.inputs, are_new, move |driver| {
             driver.store.begin_reads()?;
             let place = |(terms, key, action)| {
                 driver.place_at_once(

@@ -4,8 +4,8 @@ use std::mem;
 
 use tally_protocol::MAX_NOTES;
 
-use super::driver::Driver;
-use crate::{Change, Error, Output, Time};
+use super::driver::{Driver, Read};
+use crate::{Change, Error, Output, Store, Time};
 
 /// So many rows take some milliseconds to write, which is worth a thread.
 pub(super) const LONG_WRITE: usize = MAX_NOTES;
@@ -15,7 +15,7 @@ pub(super) const LONG_WRITE: usize = MAX_NOTES;
 pub(super) enum Meanwhile {
     Nothing,
     Build,
-    /// If the write is long, and only up to the first job.
+    /// If the write is long, and only up to the first job that waits for the file.
     TakeReplies,
 }
 
@@ -29,7 +29,8 @@ impl Driver {
         let mut held = mem::take(&mut self.outputs.held);
         let is_long = changes.iter().map(rows).sum::<usize>() >= LONG_WRITE;
         if meanwhile == Meanwhile::Build || (meanwhile == Meanwhile::TakeReplies && is_long) {
-            self.write_long(&changes, meanwhile)?;
+            let reads = mem::take(&mut self.reads);
+            self.write_long(&changes, reads, meanwhile)?;
         } else if !changes.is_empty() || self.store.has_unsaved_memory() {
             self.note_what_was_learned();
             let is_call = |it: &mut Output| matches!(it, Output::Send { .. });
@@ -45,14 +46,20 @@ impl Driver {
         for output in held {
             self.release(now, output)?;
         }
+        self.reads.drain(..).for_each(|read| read(Ok(&self.store)));
         Ok(())
     }
 
     /// A browser has one thread, so the wallet builds afterwards.
     #[cfg(target_family = "wasm")]
-    fn write_long(&mut self, changes: &[Change], meanwhile: Meanwhile) -> Result<(), Error> {
+    fn write_long(
+        &mut self,
+        changes: &[Change],
+        reads: Vec<Read>,
+        meanwhile: Meanwhile,
+    ) -> Result<(), Error> {
         self.note_what_was_learned();
-        self.store.apply(changes)?;
+        write_and_read(&mut self.store, changes, reads)?;
         if meanwhile == Meanwhile::Build {
             let now = self.now();
             self.parts().0.poll(now);
@@ -60,9 +67,14 @@ impl Driver {
         Ok(())
     }
 
-    /// It writes on another thread. What the wallet says meanwhile waits for the next write.
+    /// It writes and reads on another thread. What the wallet says meanwhile waits for the next write.
     #[cfg(not(target_family = "wasm"))]
-    fn write_long(&mut self, changes: &[Change], meanwhile: Meanwhile) -> Result<(), Error> {
+    fn write_long(
+        &mut self,
+        changes: &[Change],
+        reads: Vec<Read>,
+        meanwhile: Meanwhile,
+    ) -> Result<(), Error> {
         use std::{
             panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
             thread,
@@ -75,7 +87,8 @@ impl Driver {
         let (mut clock, handles) = (store.memory.clock, exchange.handles);
         let written = thread::scope(|scope| {
             let writer = thread::Builder::new().spawn_scoped(scope, || {
-                let written = catch_unwind(AssertUnwindSafe(|| store.apply(changes)));
+                let written =
+                    catch_unwind(AssertUnwindSafe(|| write_and_read(store, changes, reads)));
                 _ = handles.inputs.send(Input::Written);
                 written.unwrap_or_else(|panic| resume_unwind(panic))
             })?;
@@ -83,14 +96,17 @@ impl Driver {
                 let now = clock.read(SystemClocks::now());
                 Cores::of_this_process().run(|| exchange.poll(now));
             }
-            let takes_replies = meanwhile == Meanwhile::TakeReplies;
+            let mut takes_replies = meanwhile == Meanwhile::TakeReplies;
             for input in inputs.iter().take_while(|it| !matches!(it, Input::Written)) {
                 match input {
-                    Input::Reply(call, reply) if takes_replies && queue.is_empty() => {
+                    Input::Reply(call, reply) if takes_replies => {
                         let now = clock.read(SystemClocks::now());
                         Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
                     }
-                    other => queue.push_back(other),
+                    other => {
+                        takes_replies &= matches!(other, Input::Early(_) | Input::Read(_));
+                        queue.push_back(other);
+                    }
                 }
             }
             writer.join().unwrap_or_else(|panic| resume_unwind(panic))
@@ -98,6 +114,12 @@ impl Driver {
         self.store.memory.clock = clock;
         written
     }
+}
+
+fn write_and_read(store: &mut Store, changes: &[Change], reads: Vec<Read>) -> Result<(), Error> {
+    let written = store.apply(changes);
+    (reads.into_iter()).for_each(|read| read(written.clone().map(|()| &*store)));
+    written
 }
 
 fn is_cancel(change: &Change) -> bool {

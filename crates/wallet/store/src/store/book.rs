@@ -4,7 +4,13 @@ mod codec;
 mod journal;
 pub(super) mod pages;
 
-use std::{cell::Cell, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    ops::Range,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
@@ -21,7 +27,7 @@ use tally_protocol::Hash;
 
 use self::pages::Layer;
 use super::{
-    APPLICATION_ID, Commit, Fate, SAME_TABLES_SINCE, StoredOrder, VERSION,
+    APPLICATION_ID, Commit, Fate, PILED_VERSION, SAME_TABLES_SINCE, StoredOrder,
     cipher::{Cipher, Passphrase},
     counts,
     disk::{self, File},
@@ -29,6 +35,7 @@ use super::{
     lock::{LONGEST_WAIT, Lock, Stamp, wait_to_lock},
     migrate::{OLDEST_VERSION, migrate},
     outbox,
+    piles::{AtHand, By},
     rows::{Mark, Memory, StoredTransaction, column, pack, unpack},
     vault::Vault,
 };
@@ -39,10 +46,13 @@ use crate::{
 
 /// Few enough to search by a part of their keys before each payment.
 const RECENT_ORDERS: u32 = 4096;
+/// More than a busy server uses in turn, so that it compiles none again.
+const KEPT_STATEMENTS: usize = 128;
 
 pub struct Book {
     pub(super) connection: Connection,
     pub(super) has_checked_history: Cell<bool>,
+    pub(super) at_hand: RefCell<AtHand>,
     /// After the connection, which it must outlive. `None` is the system's own.
     pub(super) layer: Option<Arc<Layer>>,
     /// Last, so that it outlives the connection.
@@ -95,7 +105,7 @@ impl Book {
             _ => return Err(Error::NotAWallet(path.to_owned())),
         }
         match found.version().map_err(unless_unreadable)? {
-            SAME_TABLES_SINCE..=VERSION => {}
+            SAME_TABLES_SINCE..=PILED_VERSION => {}
             OLDEST_VERSION..SAME_TABLES_SINCE if layer.cipher().is_some() => {
                 return Err(Error::Damaged);
             }
@@ -160,9 +170,11 @@ impl Book {
             Some(layer) => Connection::open_with_flags_and_vfs(uri, flags, layer.name()),
             None => Connection::open_with_flags(uri, flags),
         }?;
+        connection.set_prepared_statement_cache_capacity(KEPT_STATEMENTS);
         Ok(Self {
             connection,
             has_checked_history: Cell::default(),
+            at_hand: RefCell::default(),
             layer,
             at_work,
         })
@@ -324,6 +336,13 @@ impl Book {
     /// The order under `key`, from this device or from any whose records it has read.
     pub fn order(&self, key: &Key) -> Result<Option<StoredOrder>, Error> {
         self.body("SELECT body FROM orders WHERE key = ?", [key.as_str()])
+    }
+
+    /// Whether it is sure that no order has one of these keys.
+    pub(crate) fn has_none_of(&self, keys: &[Key]) -> bool {
+        let (snapshot, sql) = (self.snapshot(), "SELECT 1 FROM orders WHERE key = ?");
+        let is_new = |key: &Key| self.exists(sql, [key.as_str()]).is_ok_and(|it| !it);
+        snapshot.is_ok() && keys.iter().all(is_new)
     }
 
     /// Those whose keys start with `prefix`.
@@ -518,14 +537,43 @@ impl Book {
         let sql = "SELECT commitment FROM note_ids WHERE commitment BETWEEN ? AND ?";
         let bounds = [0, u8::MAX].map(|it| [start, [it; 16]].concat());
         let id = self.connection.query_row(sql, bounds, |row| row.get(0));
-        id.optional()?
-            .map_or(Ok(None), |id| self.refundable(&Hash(id)))
+        let id = match id.optional()? {
+            Some(id) => Some(Hash(id)),
+            None => self.piled_notes(&start)?.pop().map(|it| it.commitment),
+        };
+        id.map_or(Ok(None), |id| self.refundable(&id))
+    }
+
+    /// The notes in the [piles](super::piles) whose ids begin so, by their positions.
+    pub(super) fn piled_notes(&self, start: &[u8]) -> Result<Vec<HeldNote>, Error> {
+        let Some(piles) = self.piles()? else {
+            return Ok(Vec::new());
+        };
+        let mut notes = self.notes_at(self.piled(&piles, By::Note, &start[..16])?)?;
+        notes.retain(|it| it.commitment.0.starts_with(start));
+        Ok(notes)
+    }
+
+    /// Those that the file has, each once and in order.
+    pub(super) fn notes_at(&self, mut positions: Vec<u64>) -> Result<Vec<HeldNote>, Error> {
+        positions.sort_unstable();
+        positions.dedup();
+        let note = |at| self.body("SELECT body FROM notes WHERE position = ?", [at]);
+        let notes = positions.into_iter().filter_map(|at| note(at).transpose());
+        notes.collect()
+    }
+
+    /// Where the note with that id stands, if it can be taken back or refunded. A payer can make the same
+    /// note twice, and the last one then counts.
+    pub(super) fn position_of(&self, id: &Hash) -> Result<Option<u64>, Error> {
+        let sql = "SELECT (SELECT position FROM note_ids WHERE commitment = ?)";
+        let piled = self.piled_notes(&id.0)?.pop().map(|it| it.position);
+        Ok(piled.max(self.value(sql, [id.0])?))
     }
 
     fn consumed_note(&self, id: &Hash) -> Result<Option<HeldNote>, Error> {
-        let sql = "SELECT body FROM note_ids JOIN consumed USING (position)
-            JOIN notes USING (position) WHERE commitment = ?";
-        self.body(sql, [id.0])
+        let sql = "SELECT body FROM consumed JOIN notes USING (position) WHERE position = ?";
+        self.body(sql, [self.position_of(id)?])
     }
 
     /// What `pick` makes of the newest order that it takes.

@@ -3,18 +3,32 @@
 //! The triggers keep the [counts](super::counts), and make each statement copy every page that it touches.
 //! That is most of what a sale's rows cost. Here rows are only added where none was, so their number is known
 //! and is counted once. **Whatever meets a row that is there is left to the ordinary statements**, which
-//! give the same file whether or not this has run before them.
+//! give the same answers whether or not this has run before them.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, mem::take};
 
 use rusqlite::{Connection, Params, config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, params};
 use tally_protocol::AccountId;
 
-use super::{Book, cursors::first_place, rows::pack, write::run};
+use super::{
+    Book,
+    cursors::first_place,
+    piles::{Entry, Piles},
+    rows::pack,
+    write::run,
+};
 use crate::{Change, Error, HeldNote, PaymentRequest, Settled};
 
-/// Switching makes SQLite compile every statement again, which takes as long as writing so many rows.
-const LEAST_ROWS: usize = 256;
+#[derive(Clone, Copy, smart_default::SmartDefault)]
+pub(super) struct Thresholds {
+    /// Switching makes SQLite compile every statement again, which takes as long as writing so many rows.
+    #[default = 256]
+    pub rows: usize,
+    /// With fewer ids than this, SQLite's indexes have so few pages that a file needs no [`Piles`].
+    #[default = 20_000]
+    pub ids: u64,
+}
+
 const TABLES: [&str; 5] = ["notes", "note_ids", "requests", "open_notes", "consumed"];
 
 #[derive(Clone, Copy)]
@@ -29,6 +43,9 @@ enum Table {
 struct Uncounted<'a> {
     db: &'a Connection,
     added: [i64; TABLES.len()],
+    piles: Option<Piles>,
+    by_note: Vec<Entry>,
+    by_request: Vec<Entry>,
 }
 
 impl Drop for Uncounted<'_> {
@@ -48,26 +65,31 @@ impl Uncounted<'_> {
 
     /// Whether all of its rows were new.
     fn put_note(&mut self, held: &HeldNote) -> Result<bool, Error> {
-        let (at, id) = (held.position, PaymentRequest::split_memo(&held.note.memo).1);
+        let note = "INSERT OR IGNORE INTO notes VALUES (?, ?)";
         let open = "INSERT OR IGNORE INTO open_notes SELECT ?1
             WHERE NOT EXISTS (SELECT 1 FROM consumed WHERE position = ?1)";
-        Ok(self.add(
-            Table::Notes,
-            "INSERT OR IGNORE INTO notes VALUES (?, ?)",
-            params![at, pack(held)],
-        )? && (held.note.return_address.is_none()
-            || self.add(
-                Table::NoteIds,
-                "INSERT OR IGNORE INTO note_ids VALUES (?, ?)",
-                params![held.commitment.0, at],
-            )?)
-            && (id.is_none()
-                || self.add(
-                    Table::Requests,
-                    "INSERT OR IGNORE INTO requests VALUES (?, ?)",
-                    params![id, at],
-                )?)
-            && self.add(Table::OpenNotes, open, [at])?)
+        Ok(
+            self.add(Table::Notes, note, params![held.position, pack(held)])?
+                && self.index(held)?
+                && self.add(Table::OpenNotes, open, [held.position])?,
+        )
+    }
+
+    fn index(&mut self, held: &HeldNote) -> Result<bool, Error> {
+        let (at, request) = (held.position, PaymentRequest::split_memo(&held.note.memo).1);
+        let id = held.note.return_address.map(|_| held.commitment.0);
+        if let Some(piles) = &self.piles {
+            (self.by_note).extend(id.map(|it| (piles.hash(&it[..16]), at)));
+            (self.by_request).extend(request.map(|it| (piles.hash(it.as_bytes()), at)));
+            return Ok(true);
+        }
+        let by_note = "INSERT OR IGNORE INTO note_ids VALUES (?, ?)";
+        let by_request = "INSERT OR IGNORE INTO requests VALUES (?, ?)";
+        Ok(
+            (id.is_none() || self.add(Table::NoteIds, by_note, params![id, at])?)
+                && (request.is_none()
+                    || self.add(Table::Requests, by_request, params![request, at])?),
+        )
     }
 
     /// The same for the notes that it consumes.
@@ -96,6 +118,7 @@ pub(super) fn put_first(
     book: &Book,
     account: &AccountId,
     changes: &[Change],
+    least: Thresholds,
 ) -> Result<HashSet<usize>, Error> {
     let is_plain = |it: &HeldNote| {
         let note = &it.note;
@@ -114,12 +137,23 @@ pub(super) fn put_first(
         _ => None,
     });
     let (db, mut written) = (&book.connection, HashSet::new());
-    if rows.sum::<Option<usize>>() < Some(LEAST_ROWS)
+    if rows.sum::<Option<usize>>() < Some(least.rows)
         || book.exists("SELECT 1 FROM lost_notes", [])?
     {
         return Ok(written);
     }
-    let mut rows = Uncounted { db, added: [0; _] };
+    let ids = "SELECT sum(count) FROM counts WHERE name IN ('note_ids', 'requests')";
+    let piles = match book.piles()? {
+        None if book.value::<u64>(ids, [])? >= least.ids => Some(book.begin_piles()?),
+        piles => piles,
+    };
+    let mut rows = Uncounted {
+        db,
+        added: [0; _],
+        piles,
+        by_note: Vec::new(),
+        by_request: Vec::new(),
+    };
     db.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
     for (place, change) in changes.iter().enumerate() {
         let is_whole = match change {
@@ -139,6 +173,12 @@ pub(super) fn put_first(
             "UPDATE counts SET count = count + ? WHERE name = ?",
             (added, table),
         )?;
+    }
+    let (by_note, by_request) = (take(&mut rows.by_note), take(&mut rows.by_request));
+    // The piles' setting is counted by its triggers.
+    drop(rows);
+    if let Some(piles) = piles {
+        book.add_to_piles(piles, by_note, by_request)?;
     }
     Ok(written)
 }

@@ -134,6 +134,7 @@ impl Book {
         }
         is_whole.then_some(()).ok_or(Error::Damaged)?;
         self.check_counts()?;
+        self.check_piles()?;
         self.check_lacks_no_payment()?;
         self.has_checked_history.set(true);
         Ok(())

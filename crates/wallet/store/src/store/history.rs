@@ -131,8 +131,6 @@ const ORDERS: &str = "SELECT body, place AS at FROM orders
 const NOTES: &str = "SELECT body, position IN (SELECT position FROM open_notes),
     position IN (SELECT position FROM consumed) FROM notes";
 
-const BY_INDEX: &str = "position = (SELECT position FROM note_ids WHERE commitment = ?)";
-
 fn note_with_status(account: &AccountId, row: &Row) -> Result<(HeldNote, Status), Error> {
     let held: HeldNote = column(row, 0)?;
     let is_incoming = held.note.recipient == *account;
@@ -216,9 +214,9 @@ impl Book {
     pub fn entry_of_note(&self, id: &Hash) -> Result<Option<Entry>, Error> {
         let _snapshot = self.whole_snapshot()?;
         let account = self.address()?.account;
-        let found = match self.find_note(&account, BY_INDEX, id)? {
+        let found = match self.find_note(&account, "position = ?", self.position_of(id)?)? {
             // A note's id follows its position, its height and its date.
-            None => self.find_note(&account, "substr(body, 25, 32) = ?", id)?,
+            None => self.find_note(&account, "substr(body, 25, 32) = ?", id.0)?,
             found => found,
         };
         match found.filter(|(held, _)| held.note.recipient == account) {
@@ -282,7 +280,8 @@ impl Book {
         if let Some(id) = entry
             .note
             .filter(|_| entry.reclaimable.reclaim_time_ms.is_some())
-            && let Some((held, status)) = self.find_note(account, BY_INDEX, &id)?
+            && let Some((held, status)) =
+                self.find_note(account, "position = ?", self.position_of(&id)?)?
             && held.note.recipient != *account
         {
             (entry.status, entry.revocable) = (status, status == Status::Unclaimed);
@@ -294,13 +293,13 @@ impl Book {
         &self,
         account: &AccountId,
         test: &str,
-        id: &Hash,
+        value: impl rusqlite::ToSql,
     ) -> Result<Option<(HeldNote, Status)>, Error> {
         let mut query = self
             .connection
             .prepare_cached(&format!("{NOTES} WHERE {test} ORDER BY position DESC"))?;
         query
-            .query_and_then([id.0], |row| note_with_status(account, row))?
+            .query_and_then([value], |row| note_with_status(account, row))?
             .next()
             .transpose()
     }

@@ -45,6 +45,7 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     let sql = "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed";
     run(db, sql, [])?;
     forget_committed(db)?;
+    book.empty_piles()?;
     Ok(db.execute_batch(
         "DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
         DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;

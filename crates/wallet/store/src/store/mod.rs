@@ -23,6 +23,7 @@ mod migrate;
 mod outbox;
 mod passed_over;
 mod payouts;
+mod piles;
 mod refunds;
 mod requests;
 mod rewrite;
@@ -84,6 +85,8 @@ use crate::{
 
 /// Version 9 has the tables of 8, and values that release 0.5.0 would take for damage.
 const VERSION: u32 = 9;
+/// A file gets this one with its [`piles`], without which an earlier release would overlook sales.
+const PILED_VERSION: u32 = 10;
 const SAME_TABLES_SINCE: u32 = 8;
 /// "TLYW", which marks the database as a wallet.
 const APPLICATION_ID: u32 = 0x544c_5957;
@@ -124,6 +127,7 @@ pub struct Store {
     pub(crate) stop: Option<Stop>,
     /// Of the time that `memory`'s clock has counted since it was saved, what may not have passed.
     pub(crate) clock_doubt: Duration,
+    bulk: bulk::Thresholds,
     /// Last, so that it outlives the connection.
     lock: Lock,
 }
@@ -184,6 +188,7 @@ impl Store {
             passed_over: book.optional_setting(passed_over::PASSED_OVER)?,
             stop: book.stop()?,
             clock_doubt: Duration::ZERO,
+            bulk: bulk::Thresholds::default(),
             memory,
             book,
             keys,
@@ -282,7 +287,7 @@ impl Store {
         self.check_unchanged()?;
         let (mut keys, mut mark) = (&self.keys, self.mark.clone());
         mark.progress.doubt_clock(self.clock_doubt);
-        let written = bulk::put_first(&self.book, &keys.account(), changes)?;
+        let written = bulk::put_first(&self.book, &keys.account(), changes, self.bulk)?;
         for (place, change) in changes.iter().enumerate() {
             match change {
                 Change::Note(_) if written.contains(&place) => {}

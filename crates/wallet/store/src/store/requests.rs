@@ -21,7 +21,8 @@ pub use self::{
 use super::{
     Book, Incoming, Store,
     cursors::Cursors,
-    rows::{column, pack, unpack},
+    piles::{By, Piles},
+    rows::{pack, unpack},
     vault::Vault,
     write::{SAFE_WRITES, put, run},
 };
@@ -186,6 +187,7 @@ pub(super) struct Judge<'a> {
     book: &'a Book,
     keys: Option<Rc<(Keys, Generation)>>,
     pub cursors: Cursors,
+    piles: Option<Piles>,
     requests: HashMap<String, RequestPayments>,
 }
 
@@ -195,6 +197,7 @@ impl<'a> Judge<'a> {
             book,
             keys: book.stamping_keys()?.map(Rc::new),
             cursors: book.cursors()?,
+            piles: book.piles()?,
             requests: HashMap::new(),
         })
     }
@@ -215,7 +218,7 @@ impl<'a> Judge<'a> {
         self.payments_beside(id, None)
     }
 
-    /// Most requests have one payment. If that is at hand as `claimed`, one query finds the rest.
+    /// Most requests have one payment. If that is at hand as `claimed`, it is not read again.
     fn payments_beside(
         &self,
         id: &str,
@@ -223,16 +226,14 @@ impl<'a> Judge<'a> {
     ) -> Result<RequestPayments, Error> {
         let mut query = self.book.connection.prepare_cached(
             "SELECT (SELECT body FROM made_requests WHERE id = ?1), (SELECT time_ms FROM withdrawn_requests WHERE id = ?1),
-                (SELECT nullif(clock_ms, 0) FROM voided WHERE key = ?2), (SELECT settled_by FROM closed_requests WHERE id = ?1),
-                (SELECT iif(count(*) = 1, min(position), NULL) FROM requests WHERE id = ?1)",
+                (SELECT nullif(clock_ms, 0) FROM voided WHERE key = ?2), (SELECT settled_by FROM closed_requests WHERE id = ?1)",
         )?;
         let values = [id, &PaymentRequest::withdrawal_key(id).to_string()];
-        let (uri, withdrawn_ms, withdrawal_clock_ms, closed_by, only): (
+        let (uri, withdrawn_ms, withdrawal_clock_ms, closed_by): (
             Option<Vec<u8>>,
             _,
             _,
             Option<_>,
-            Option<u64>,
         ) = query.query_one(values, |row| row.try_into())?;
         let request = uri.map(|it| unpack::<String>(&it)?.parse().or(Err(Error::Damaged)));
         let mut found = RequestPayments {
@@ -246,9 +247,10 @@ impl<'a> Judge<'a> {
             settling: None,
             highs: Vec::new(),
         };
-        found.payments = match claimed.filter(|(_, held)| only == Some(held.position)) {
+        let positions = self.book.positions_under(self.piles.as_ref(), id)?;
+        found.payments = match claimed.filter(|(_, held)| positions == [held.position]) {
             Some((cursor, held)) => vec![(cursor, held.clone())],
-            None => self.claimed_under(id)?,
+            None => self.claimed_among(self.book.notes_among(positions, id)?)?,
         };
         let mut most = 0;
         for (at, (_, held)) in found.payments.iter().enumerate() {
@@ -268,15 +270,16 @@ impl<'a> Judge<'a> {
         Ok(found)
     }
 
-    fn claimed_under(&self, id: &str) -> Result<Vec<(u64, HeldNote)>, Error> {
-        let mut query = self.book.connection.prepare_cached(
-            "SELECT cursor, body FROM requests JOIN consumed USING (position)
-                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
-        )?;
-        let claimed = query.query_and_then([id], |row| {
-            Ok((self.cursors.of(row.get(0)?), column(row, 1)?))
-        })?;
-        claimed.collect()
+    fn claimed_among(&self, notes: Vec<HeldNote>) -> Result<Vec<(u64, HeldNote)>, Error> {
+        let sql = "SELECT (SELECT cursor FROM consumed WHERE position = ?)";
+        let mut claimed = Vec::new();
+        for held in notes {
+            if let Some(place) = self.book.value(sql, [held.position])? {
+                claimed.push((self.cursors.of(place), held));
+            }
+        }
+        claimed.sort_by_key(|it| it.0);
+        Ok(claimed)
     }
 }
 
@@ -418,10 +421,7 @@ impl Book {
 
     /// If `payment` has settled the request and is its only one, keeps no more of it than that.
     pub(super) fn close_request(&self, id: &str, payment: Hash) -> Result<bool, Error> {
-        if self.value::<u64>("SELECT count(*) FROM requests WHERE id = ?", [id])? != 1 {
-            return Ok(false);
-        }
-        if !self.is_paid_by(id, payment)? {
+        if self.notes_under(id)?.len() != 1 || !self.is_paid_by(id, payment)? {
             return Ok(false);
         }
         let db = &self.connection;
@@ -468,9 +468,31 @@ impl Book {
     }
 
     fn payment_under(&self, id: &str, payment: Hash) -> Result<Option<HeldNote>, Error> {
-        let sql = "SELECT body FROM requests JOIN notes USING (position) WHERE id = ?";
-        let mut payments = self.bodies::<HeldNote>(sql, [id])?.into_iter();
+        let mut payments = self.notes_under(id)?.into_iter();
         Ok(payments.find(|it| it.commitment == payment))
+    }
+
+    /// Every payment under `id`, claimed or not, in the ledger's order.
+    fn notes_under(&self, id: &str) -> Result<Vec<HeldNote>, Error> {
+        self.notes_among(self.positions_under(self.piles()?.as_ref(), id)?, id)
+    }
+
+    /// Where they may stand.
+    fn positions_under(&self, piles: Option<&Piles>, id: &str) -> Result<Vec<u64>, Error> {
+        let piled = piles.map(|it| self.piled(it, By::Request, id.as_bytes()));
+        let mut positions = piled.transpose()?.unwrap_or_default();
+        let sql = "SELECT position FROM requests WHERE id = ?";
+        let mut query = self.connection.prepare_cached(sql)?;
+        for position in query.query_map([id], |row| row.get(0))? {
+            positions.push(position?);
+        }
+        Ok(positions)
+    }
+
+    fn notes_among(&self, positions: Vec<u64>, id: &str) -> Result<Vec<HeldNote>, Error> {
+        let mut notes = self.notes_at(positions)?;
+        notes.retain(|it| PaymentRequest::split_memo(&it.note.memo).1 == Some(id));
+        Ok(notes)
     }
 
     fn put_closed(&self, id: &str, settled_by: Hash) -> Result<(), Error> {
@@ -479,9 +501,9 @@ impl Book {
     }
 
     fn knows_id(&self, id: &str) -> Result<bool, Error> {
-        let sql = "SELECT 1 FROM made_requests WHERE id = ?1 UNION ALL SELECT 1 FROM requests WHERE id = ?1
+        let sql = "SELECT 1 FROM made_requests WHERE id = ?1
             UNION ALL SELECT 1 FROM closed_requests WHERE id = ?1";
-        self.exists(sql, [id])
+        Ok(self.exists(sql, [id])? || !self.notes_under(id)?.is_empty())
     }
 
     fn made_request(&self, id: &str) -> Result<Option<PaymentRequest>, Error> {
@@ -502,8 +524,16 @@ impl Book {
     }
 
     fn unclaimed_payments(&self, id: &str) -> Result<Vec<HeldNote>, Error> {
-        let sql = "SELECT body FROM requests JOIN open_notes USING (position) JOIN notes USING (position) WHERE id = ?";
-        self.bodies(sql, [id])
+        let mut unclaimed = Vec::new();
+        for held in self.notes_under(id)? {
+            if self.exists(
+                "SELECT 1 FROM open_notes WHERE position = ?",
+                [held.position],
+            )? {
+                unclaimed.push(held);
+            }
+        }
+        Ok(unclaimed)
     }
 }
 

@@ -8,10 +8,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use reqwest::Url;
-use serde::Serialize;
 use tally_node::files;
 use tally_timing::RETRY_PAUSE;
-use tally_wallet::{AccountEvent, Error, EventPage};
+use tally_wallet::{Error, EventPage};
 use tokio::{
     sync::{mpsc, watch},
     task::spawn_blocking,
@@ -21,9 +20,8 @@ use tokio::{
 use super::Poster;
 use crate::wallet::serve::{Api, pair::Pair};
 
-/// About 700 kB. A receiver that answers in 25 ms then takes 40,000 a second.
-const EVENTS_A_POST: usize = 1000;
-const EVENTS_A_READ: usize = 4 * EVENTS_A_POST;
+/// A read waits for the wallet's next write, and a busy one makes only a few a second.
+const EVENTS_A_READ: usize = 16_000;
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 
 /// The receiver has answered for all up to this cursor. `None` is the start.
@@ -35,21 +33,35 @@ pub struct EventWebhook {
     first: Option<String>,
 }
 
-#[derive(Serialize)]
-struct Post<'a> {
-    #[serde(rename = "type")]
-    kind: &'a str,
-    events: &'a [AccountEvent],
-    cursor: &'a str,
+/// Its events are written out beforehand, so that each post follows the last one's answer at once.
+struct WrittenPage {
+    events: Vec<WrittenEvent>,
+    cursor: String,
+}
+
+struct WrittenEvent {
+    json: String,
+    cursor: String,
+}
+
+impl WrittenPage {
+    fn of(EventPage { events, cursor }: EventPage) -> Result<Self> {
+        let events = events.into_iter().map(|it| {
+            let (json, cursor) = (serde_json::to_string(&it)?, it.cursor);
+            Ok(WrittenEvent { json, cursor })
+        });
+        let events = events.collect::<Result<_>>()?;
+        Ok(Self { events, cursor })
+    }
 }
 
 impl EventWebhook {
-    pub fn new(url: Url, secret_file: &Path, file: PathBuf) -> Result<Self> {
+    pub fn new(url: Url, secret_file: &Path, file: PathBuf, a_post: usize) -> Result<Self> {
         let poster = Poster::new(
             url,
             secret_file,
             ["wallet_event_webhooks", "wallet_event_webhook_failures"],
-            EVENTS_A_POST,
+            a_post,
         )?;
         if !file.exists() {
             // From now on a closing waits for it.
@@ -99,7 +111,7 @@ impl EventWebhook {
 
     /// The next page is read while this one is posted.
     async fn deliver(&mut self, api: &Api, taken: &Taken) -> Result<()> {
-        let (pages, mut read) = mpsc::channel::<EventPage>(1);
+        let (pages, mut read) = mpsc::channel::<WrittenPage>(2);
         // An unanswered first post may be booked too, and only a cursor shows that its blocks were lost since.
         while taken.borrow().is_none() {
             match api.events(None, 0).await {
@@ -117,7 +129,7 @@ impl EventWebhook {
             while let Some(page) = read.recv().await {
                 let mut rest = &page.events[..];
                 while !rest.is_empty() {
-                    rest = &rest[self.post_some_of(rest, taken).await?..];
+                    rest = &rest[self.post_some_of(rest, taken).await..];
                 }
                 taken.send_replace(Some(page.cursor));
             }
@@ -132,20 +144,17 @@ impl EventWebhook {
     }
 
     /// Gives how many the receiver has taken. A post keeps its id until it is cut shorter.
-    async fn post_some_of(&mut self, events: &[AccountEvent], taken: &Taken) -> Result<usize> {
+    async fn post_some_of(&mut self, events: &[WrittenEvent], taken: &Taken) -> usize {
         loop {
             let events = &events[..events.len().min(self.poster.most())];
             let (count, cursor) = (events.len(), &events[events.len() - 1].cursor);
             let id = format!("msg_{:032x}", rand::random::<u128>());
             while count <= self.poster.most() {
-                let body = serde_json::to_string(&Post {
-                    kind: "events",
-                    events,
-                    cursor,
-                })?;
+                let list = Vec::from_iter(events.iter().map(|it| it.json.as_str())).join(",");
+                let body = format!(r#"{{"type":"events","events":[{list}],"cursor":"{cursor}"}}"#);
                 if self.poster.post_or_pause(&id, body, count).await {
                     taken.send_replace(Some(cursor.clone()));
-                    return Ok(count);
+                    return count;
                 }
             }
         }
@@ -155,7 +164,7 @@ impl EventWebhook {
 async fn read_pages(
     api: &Api,
     mut cursor: Option<String>,
-    pages: mpsc::Sender<EventPage>,
+    pages: mpsc::Sender<WrittenPage>,
 ) -> Result<()> {
     let mut news = api.news.events.subscribe();
     loop {
@@ -165,7 +174,7 @@ async fn read_pages(
             Ok(page) => {
                 let is_last = page.events.len() < EVENTS_A_READ;
                 if cursor.replace(page.cursor.clone()).as_ref() != Some(&page.cursor) {
-                    room.send(page);
+                    room.send(spawn_blocking(|| WrittenPage::of(page)).await??);
                 }
                 if is_last {
                     _ = news.changed().await;

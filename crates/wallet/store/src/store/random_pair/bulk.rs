@@ -66,3 +66,58 @@ fn a_long_write_with_repeats_and_early_claims_is_as_its_parts() {
         }
     }
 }
+
+/// The first round leaves the file as release 0.6.0 would.
+#[test]
+fn a_file_that_grows_gets_piles_and_finds_its_old_and_new_sales_until_they_are_closed() {
+    let (mut ledger, mut server) = (Ledger::new(keys().account()), Server::start(None));
+    (ledger.return_address, server.store.bulk.ids) = (Some(keys().address()), 500);
+    let (address, mut sizes) = (keys().address(), Vec::new());
+    for round in 0..8 {
+        for sale in 0..260 {
+            // The first request is paid in every round.
+            let id = if sale == 0 { 0 } else { sale + 260 * round }.to_string();
+            ledger.pay(5, format!("\u{1f}{id}"));
+            let request = crate::PaymentRequest {
+                amount: Some(5),
+                id: Some(id),
+                ..crate::PaymentRequest::new(address)
+            };
+            server.store.add_request(&request).unwrap();
+        }
+        ledger.claim(0);
+        server.read(&ledger);
+        server = Server::start(Some(server.back_up()));
+        server.store.bulk.ids = 500;
+        let book = &server.store.book;
+        assert_eq!(book.version().unwrap(), if round == 0 { 9 } else { 10 });
+        let first = book.requested("0").unwrap().unwrap().payments;
+        let duplicates = first
+            .iter()
+            .filter(|it| it.duplicate_of == Some(first[0].note));
+        assert_eq!((first.len(), duplicates.count()), (round + 1, round));
+        for held in ledger.notes().step_by(7).filter(|it| it.position % 260 > 0) {
+            let is_open = round < 2 || held.position >= 260 * round as u64;
+            let start = *held.commitment.0.first_chunk().unwrap();
+            let id = &held.note.memo[1..];
+            let found = [
+                book.refundable(&held.commitment).unwrap().is_some(),
+                book.refundable_from(start).unwrap().is_some(),
+                book.position_of(&held.commitment).unwrap() == Some(held.position),
+                !book.requested(id).unwrap().unwrap().payments.is_empty(),
+            ];
+            assert_eq!(found, [is_open; 4], "round {round}, request {id}");
+        }
+        if round > 0 {
+            sizes.push(
+                book.value::<u64>("SELECT sum(length(body)) FROM piles", [])
+                    .unwrap(),
+            );
+            server.close(ledger.now_ms, false);
+        }
+    }
+    assert!(
+        sizes[6] < 6 * sizes[0],
+        "closed sales stay in the piles: {sizes:?}"
+    );
+}

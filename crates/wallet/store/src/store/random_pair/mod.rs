@@ -74,6 +74,16 @@ impl Server {
         }
     }
 
+    /// As in a large file, the sales of its next writes go into piles.
+    fn pile_up(&mut self, piles: bool) {
+        let every_write = super::bulk::Thresholds { rows: 1, ids: 0 };
+        self.store.bulk = if piles {
+            every_write
+        } else {
+            Default::default()
+        };
+    }
+
     fn back_up(&self) -> Backup {
         Backup {
             file: fs::read(&self.path).unwrap(),
@@ -488,6 +498,19 @@ fn no_final_answer_of_a_pair_changes_and_each_row_is_in_one_statement() {
 fn a_later_expiry_stands_from_the_moment_that_it_is_confirmed() {
     for seed in (0..40).chain([791, 1404, 2882]) {
         run(seed, true);
+    }
+}
+
+#[test]
+fn a_pair_whose_sales_are_partly_in_piles_answers_as_a_file_with_none() {
+    for seed in 0..12 {
+        let mut shop = Shop::new(seed, seed % 2 == 0);
+        for step in 0..100 {
+            shop.leader.pile_up(step % 4 > 0);
+            shop.follower.pile_up(true);
+            shop.step();
+            shop.check();
+        }
     }
 }
 

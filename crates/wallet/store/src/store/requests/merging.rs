@@ -120,9 +120,7 @@ impl Book {
             None => self.adopt(&id, &theirs.request)?,
         };
         let wanted = own.joined(&theirs);
-        let sql =
-            "SELECT body FROM requests JOIN notes USING (position) WHERE id = ? ORDER BY position";
-        let mut payments = self.bodies::<HeldNote>(sql, [&id])?.into_iter();
+        let mut payments = self.notes_under(&id)?.into_iter();
         let disputed = payments.find(|it| own.lateness(it) != wanted.lateness(it));
         if disputed.is_some_and(|it| it.clock_ms <= judged_to_ms) {
             self.put_form(&id, &wanted)?;

@@ -45,9 +45,8 @@ impl Book {
         let (Some(request), None) = (&found.request, found.withdrawn_ms) else {
             return Ok(());
         };
-        let sql = "SELECT body FROM requests JOIN notes USING (position) WHERE id = ?";
-        let (late, in_time): (Vec<_>, Vec<_>) = (self.bodies::<HeldNote>(sql, [id])?.into_iter())
-            .partition(|it| found.follows_withdrawal(it));
+        let (late, in_time): (Vec<_>, Vec<_>) =
+            (self.notes_under(id)?.into_iter()).partition(|it| found.follows_withdrawal(it));
         let time_ms = late.iter().map(|it| it.time_ms - 1).fold(time_ms, u64::min);
         let time_ms = in_time.iter().map(|it| it.time_ms).fold(time_ms, u64::max);
         let sql = "INSERT INTO withdrawn_requests VALUES (?, ?)";
