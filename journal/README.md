@@ -151,6 +151,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Watches, at the gateway](watches.md)
 - [Fewer batches in a large fleet](batches-in-a-fleet.md)
 - [One gate at the door](gate.md)
+- [A window of jobs, in place of a guessed rate](a-window-of-jobs.md)
 - [Keepers: the gateway's half of reservations](keepers.md)
 - [The table of overload, and its two riddles](overload-scenes.md)
 - [Feeds that moved in herds](feeds-that-stay.md)
@@ -292,6 +293,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Testing the gate, the wallets' silence and open blocks](testing-the-gate.md)
 - [Tests changed with the end of earlier upgrades, and with tansy-2](changed-tests-0.7-mender.md)
 - [Tests changed after a trial of CI for 0.7](changed-tests-0.7-ci.md)
+- [Tests changed with the window of jobs](changed-tests-0.7-gate.md)
 - [The country's evening, with one gate and with reservations](country-with-a-gate.md)
 - [Trying to lose an accepted payment](testing-reservations.md)
 

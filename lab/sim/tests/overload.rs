@@ -48,10 +48,15 @@ fn narrow_links_of_replicas_carry_54_gateways_while_the_mirrors_run() {
     play(&Scene::flight().control(1.0));
 }
 
-/// The known issue country-1.
+/// None is refused. That they are late, and calm too, is the known issue country-1.
 #[test]
 #[should_panic(expected = "overload: ")]
 fn a_spike_that_fits_loses_no_payment_to_a_ledger_that_limps() {
     use Limp::*;
-    play(&Scene::country(&[Lags, HandsOver, Slows, Stalls]));
+    let scene = Scene::country(&[Lags, HandsOver, Slows, Stalls]);
+    let report = scene.play().unwrap_or_else(|error| panic!("{error:#}"));
+    println!("{report}");
+    assert_eq!(report.refused_payments(), 0);
+    assert!(report.p99_at_its_peak() < Duration::from_secs(4));
+    report.check().unwrap_or_else(|error| panic!("{error}"));
 }

@@ -109,7 +109,7 @@ impl Report {
             100.0 * share
         );
         let is_faulty = matches!(scene.trouble, Trouble::Outage | Trouble::Ledger(_));
-        let shed = self.change(0..self.samples.len() - 1, |it| it.shed[0]) * scene.scale;
+        let shed = self.refused_payments();
         ensure!(
             shed == 0 || scene.peak > 1.0 || !matches!(scene.trouble, Trouble::Ledger(_)),
             "overload: payments that fit were refused: {shed}"
@@ -152,9 +152,19 @@ impl Report {
         Ok(())
     }
 
-    pub(super) fn was_calm_at_its_peak(&self) -> bool {
+    /// By the gates, in the whole run.
+    pub fn refused_payments(&self) -> usize {
+        self.change(0..self.samples.len() - 1, |it| it.shed[0]) * self.scene.scale
+    }
+
+    /// Of the taps that were made in the trouble.
+    pub fn p99_at_its_peak(&self) -> Duration {
         let [began, fell, _] = self.turning_points();
-        self.wait(began..fell, 0.99) < CALM_P99
+        self.wait(began..fell, 0.99)
+    }
+
+    pub(super) fn was_calm_at_its_peak(&self) -> bool {
+        self.p99_at_its_peak() < CALM_P99
     }
 
     /// Of the limit, or of the taps if those are fewer: what payers got in the worst 10 s of the trouble.
