@@ -214,10 +214,7 @@ async fn start(
         driver: driver.clone(),
         stop: stages.stop.clone(),
     };
-    stages.thread("apply", || {
-        tally_ledger::judge_first();
-        applier.run(work.steps)
-    });
+    stages.thread("apply", || applier.run(work.steps));
     for peer in ReplicaSet::first(MAX_REPLICAS).without(index).iter() {
         stages.task(peers::try_large_packets(driver.clone(), new_links(), peer));
         stages.task(peers::gather(

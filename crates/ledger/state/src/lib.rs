@@ -30,4 +30,3 @@ pub use ledger::{Applied, ApplyError, Ledger, Source};
 pub use manifest::{Checkpoint, Verified};
 pub use reservations::{JudgedBlock, MAX_RESERVATIONS, ReservationChanges, Reservations};
 pub use view::{Outlook, View};
-pub use workers::judge_first;

@@ -13,10 +13,6 @@ const MAX_WORKERS: usize = 12;
 /// Work on fewer keys than this gets that many threads: about a millisecond of work for each.
 const SMALL_POOLS: [(usize, usize); 2] = [(600, 1), (8000, 4)];
 
-/// Such a thread gets nine tenths of a core that another wants, which leaves the log enough in a long replay.
-#[cfg(target_os = "linux")]
-const NICE_STEPS: i32 = 10;
-
 /// Each waits for the disk about half of the time.
 const SAVERS: usize = 3;
 
@@ -31,34 +27,14 @@ pub(crate) fn run<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 /// Like `run`, for work on this many keys. Every thread of a pool is woken for each parallel step,
 /// so little work gets a small pool.
 pub(crate) fn run_for<T: Send>(keys: usize, work: impl FnOnce() -> T + Send) -> T {
-    pool_for(keys).install(work)
-}
-
-/// Gives the ledger's threads, and the calling one, a core ahead of the process's others. Every payment
-/// waits for a block, and a block for its slowest thread. Without the right to raise a priority it does
-/// nothing. See `journal/judging-first.md`.
-pub fn judge_first() {
-    #[cfg(target_os = "linux")]
-    {
-        use rustix::process::{getpid, getpriority_process, setpriority_process};
-
-        // Only on Linux is a priority that of one thread.
-        let raised = getpriority_process(Some(getpid())).map(|nice| nice - NICE_STEPS);
-        let raise = || _ = raised.and_then(|nice| setpriority_process(None, nice));
-        raise();
-        for keys in SMALL_POOLS.map(|(limit, _)| limit).into_iter().chain([0]) {
-            pool_for(keys).broadcast(|_| raise());
-        }
-    }
-}
-
-fn pool_for(keys: usize) -> &'static ThreadPool {
     static POOLS: [OnceLock<ThreadPool>; SMALL_POOLS.len() + 1] = [const { OnceLock::new() }; _];
     let size = SMALL_POOLS.partition_point(|(limit, _)| *limit <= keys);
     let threads = SMALL_POOLS
         .get(size)
         .map_or(MAX_WORKERS, |(_, threads)| *threads);
-    POOLS[size].get_or_init(|| pool("ledger", threads))
+    POOLS[size]
+        .get_or_init(|| pool("ledger", threads))
+        .install(work)
 }
 
 /// Like `run`, for a checkpoint's work, which no block may have to wait behind.
