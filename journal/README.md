@@ -236,7 +236,10 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [History in object storage](object-store.md)
 - [Backups that restore the real chain](true-backups.md)
 - [What binds `bench-ledger`, again](ledger-limit-again.md)
+- [`bench-ledger` by thread](ledger-on-one-disk.md)
+- [Judging on a replica that is short of cores](judging-first.md)
 - [Late claims with nothing cached](cold-claims.md)
+- [Where one log stops being enough](one-log.md)
 
 ## Operating, measuring and testing
 

@@ -75,3 +75,20 @@ a0bef2b0 ran for 85 minutes at 420 transactions a second, from 5,000 wallets, wi
 
 From minute 30 on a replica gained about 33 bytes for each transaction, a tenth of the earlier figure. So the cache and the newest era explain most of the growth. It still had not levelled off, and we took no profile, so a small leak is not ruled out.
 The gateway, a dispatcher and the prover gained at most 4 MB after minute 10.
+
+## With heap profiles, for fifty minutes
+
+0795191e was built with the system's allocator, and ran under jemalloc's profiler at 300 payments a second from 5,000 wallets. It had eras of 16,384 notes, 8 MiB of recent blocks and no store. The machine was overloaded, so only its memory counts.
+Each cell is the mean of the profiles of two minutes, in live MB.
+
+| Minute | 8 | 15 | 22 | 29 | 36 | 43 | 47 |
+|---|---|---|---|---|---|---|---|
+| The two replicas that fed a gateway | 203 | 214 | 218 | 228 | 226 | 229 | 229 |
+| Of that, buckets, with their spares | 12 | 16 | 19 | 23 | 24 | 24 | 25 |
+| The open chunk of the log's index, which is let go every 80,000 entries | 4 | 8 | 4 | 8 | 3 | 8 | |
+| Patches of late claims, within `late_claim_bytes` | 0.3 | 0.8 | 1.3 | 1.5 | 1.8 | 2.2 | 2.8 |
+| The replica that fed none | 195 | 210 | 216 | 231 | 231 | 242 | 245 |
+| Of that, buffers of `PutJobs` | 4 | 8 | 13 | 18 | 22 | 26 | 27 |
+
+**The last row was [a leak](bugs/hints-kept-by-a-replica-that-feeds-nobody.md),** though one that would have stopped at 33 MB. It is newer than the runs above, so it does not explain their 1 MB a minute. The spares may: they gained 0.6 MB a minute for half an hour, and then little.
+What still grows steadily is the patches and the archive's runs, at 0.1 MB a minute together, and both have bounds. The gateways gained 1 MB in the first 14 minutes.

@@ -10,12 +10,12 @@ In [the country's spike](country-with-a-gate.md) the leader took 131 to 158 ms t
 | With 108,000 reads a second | 0.4 | 1.5 or more | 2.0 | 75% | 34 |
 | With few reads, on a bad host | 3.5 | 1.7 | 0.8 | 36% | 80 |
 
-So there are two causes. Reads triple the wait though two cores are idle on average: they come in a burst after each block, and the system shares a core evenly between a read and the thread that a whole step waits for.
+So there are two causes. Reads triple the wait though two cores are idle on average. We take it that they come in a burst after each block, and the system shares a core evenly between a read and the thread that a whole step waits for.
 And a transaction costs 9 to 11 µs there, against [a floor of 2.6](ledger-roofline.md), so a block needs 200 ms of CPU.
 
-## The ledger's threads go first
+## A higher priority, which we took back
 
-A replica now raises the priority of the threads that judge by ten steps. Their work must be done anyway, so this only changes who waits.
+For half an hour a replica raised the priority of the threads that judge by ten steps ([the patch](judging-first.patch)). Their work must be done anyway, so we thought that this only changes who waits.
 
 `bench-ledger --rate 12000 --accounts 500000` ran three replicas on two cores, beside four busy loops that stood for the reads. One program ran four times in turn, with and without `renice`. These are the three replicas' means, in ms.
 
@@ -27,13 +27,32 @@ A replica now raises the priority of the threads that judge by ten steps. Their 
 
 The log lost 4 to 6 ms of the 20 to 30. The machine had a load of about 100, and the gateway and the generator were starved too, so the whole waits say nothing: their p99s were 523, 1,046, 862 and 913 ms.
 
-Raising a priority needs root or `LimitNICE`, which the systemd unit now has. The Helm chart's pods have neither, and run as before.
+On 32 full threads it had a price. These are `bench-ledger`'s defaults, on two machines of one kind.
 
-| Not chosen | Why |
+| | Transactions a second | The ledger's threads, µs for one | Judging after the close, p50 / p99 ms |
+|---|---|---|---|
+| Before, two runs | 240,000; 207,000 | 24, in the first | 72 / 198 |
+| With the priority, three runs | 196,000; 205,000; 195,000 | 34; 31; 32 | 18 to 20 / 67 to 94 |
+
+A ledger that keeps up takes every block in eight steps, and its idle workers spin. We did not tell those two apart.
+Meanwhile [reads had been made to give way](reads-give-way.md), which serves the same end and needs no right to raise a priority. So that stays, and this went.
+
+## Less CPU
+
+With 30 million accounts and eight steps, the ledger's samples were 37% in walking, copying and freeing forks, 18% in packs, 15% in the allocator and 11% in hashing.
+Packs come cold from the allocator, so we had them [reuse dead ones](spare-packs.patch), as forks and buckets do. **It gained nothing.**
+
+| `measure --accounts 30000000 --sizes 20000 --steps 8`, ms of CPU a block | Before | With spare packs |
+|---|---|---|
+| On 8 quiet threads, in turn | 211; 208; 208 | 216; 227; 216 |
+| On a busy machine, side by side | 295; 233; 269 | 255; 238; 276 |
+
+All ended at the same header. We nearly believed the first pair on the busy machine. The misses probably only moved from the allocator to the copy.
+
+| Not built | Why |
 |---|---|
-| Lowering all other threads, which needs no right | The log and the votes would then lose to any other program on the machine |
-| Lowering only the reads | Most are answered on the runtime's threads, which also carry the log |
-| Fewer fan-outs | A step has two, around 0.1 ms of judging in order. The second needs the first's verdicts |
-| Less work after the close | What is left is the last step and the block's two lists, which are 1 ms of hashing beside it |
+| Fewer fan-outs | A step has two, around a short pass in order. The second needs the first's verdicts |
+| Less work after the close | It takes 7 ms of that block's 60. What is left is the last step and the block's two lists |
+| Writing in place within a block | It saves about 3 of a key's 10 forks, and those are the warm ones |
 
-No priority helps against a host that withholds a core. That needs less CPU, or [another leader](slow-replicas.md).
+What stands in the way is the counting of references. Each copied fork touches its cold sibling once as it is made and once as it dies. Freeing by epochs would save that, and needs unsafe code.
