@@ -10,6 +10,7 @@ This is `workloads/surge.toml --offline-when-accepted --scale 0.03 --scale-time 
 | 0.6.0 | 1,163 | 0 | 0.010% | 0.24% |
 | Reservations | 11,004 | 0 | 0.073% | 0.83% |
 | The same with [the window for narrow links](narrow-links.md) | 10,792 | 0 | 0.070% | 0.91% |
+| And with the gate's window of jobs, at a68e62fb | 10,775 | 0 | 0.073% | 0.94% |
 
 ## Wasted proofs
 
