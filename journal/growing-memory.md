@@ -78,7 +78,7 @@ The gateway, a dispatcher and the prover gained at most 4 MB after minute 10.
 
 ## With heap profiles, for fifty minutes
 
-0795191e was built with the system's allocator, and ran under jemalloc's profiler at 300 payments a second from 5,000 wallets. It had eras of 16,384 notes, 8 MiB of recent blocks and no store. The machine was overloaded, so only its memory counts.
+0795191e was built with the system's allocator, and ran under jemalloc's profiler at 300 payments a second from 5,000 wallets. It had eras of 16,384 notes, 8 MiB of recent blocks and no store. Its audit was clean. The machine was overloaded, so it is invalid as a timing.
 Each cell is the mean of the profiles of two minutes, in live MB.
 
 | Minute | 8 | 15 | 22 | 29 | 36 | 43 | 47 |
