@@ -33,9 +33,9 @@ Seed 0, one run each. Each cell is what payers got in the worst 10 s, and the sp
 
 | Gate | [Phones ask before they copy](ask-before-copying.md) | All four troubles | Lags | Slows, stalls | Hands over, stalls |
 |---|---|---|---|---|---|
-| The rate. The credit is not scaled | No | 69%; never | 62%; never | 75%; never | Not run |
-| A window of 2 s, the same credit | No | **63%; 13.0** | 63%; 8.5 | 63%; 15.0 | 76%; 9.7 |
-| Jobs at the ledger are counted exactly, and the credit is scaled | No | 85%; 9.0 | 76%; never | 76%; 14.7 | 76%; 11.8 |
+| The rate | No | 69%; never | 62%; never | 75%; never | Not run |
+| A window of 2 s | No | **63%; 13.0** | 63%; 8.5 | 63%; 15.0 | 76%; 9.7 |
+| Jobs at the ledger are counted exactly | No | 85%; 9.0 | 76%; never | 76%; 14.7 | 76%; 11.8 |
 | The same | Yes | 88%; 5.1 | 81%; 3.4 | 81%; 3.7 | 79%; 3.1 |
 | The best rate fades in 6 s, not 2. Claims follow the last second | Yes | 85%; 3.2 | 81%; 2.6 | 84%; 3.6 | 79%; 3.3 |
 | The pool's queue takes claims' room. A second is excused | Yes | 92%; 4.0 | 82%; 2.6 | 77%; 3.3 | 79%; 3.5 |
@@ -43,7 +43,7 @@ Seed 0, one run each. Each cell is what payers got in the worst 10 s, and the sp
 | The same gate | No | 75%; 12.6 | 74%; 14.2 | 72%; never | 76%; 5.0 |
 
 **Only as landed was no payment refused,** in any of the four. The old gate with the new phones also got about 84%, so the window's own gain is in refusals and unpaid taps, and not in that share.
-The old gate was not played with a scaled credit. The last row shows that wallets which copy every late payment still undo the gain.
+The last row shows that wallets which copy every late payment still undo the gain.
 
 ## The table of overload
 
@@ -58,10 +58,25 @@ As landed, with a tenth of the phones cold and deadlines of 8 s. Each cell is th
 | The same, with the rate | 117%; 16 s | 114%; 0 s | 78%; 1 s |
 | Replicas' links | 120%; **never** | 100%; **never** | **54%; never** |
 
-The rate's rows had the old phones and an unscaled credit. A second here has about 25 taps, so one slow tap ends its calm. No row was played on processes.
+The rate's rows had the old phones. A second here has about 25 taps, so one slow tap ends its calm. No row was played on processes.
+The script of crush-3, cut to four cores and with an unoptimised build, gave no result: its generator ended with "no replica has answered in time", which was not traced.
+
+## With a credit that binds
+
+The simulation does not scale the leader's credit, so it never binds in the runs above. [scaled-credit.patch](scaled-credit.patch) scales it, which is truer. With it, the gate as landed gave:
+
+| | All four troubles | Lags | Slows, stalls | Hands over, stalls |
+|---|---|---|---|---|
+| Paid; p99 | 89%; 3.1 | 82%; 7.0 | 81%; 2.7 | 84%; 3.0 |
+| Refusals of payments | **4,750** | **432,250** | None | None |
+
+Narrow replicas' cores then paid 130, 127 and 55%, and were calm after 6, 1 and 1 s.
+**So the credit closes too far behind a way that is only long.** With slow disks the replicas were 31 to 57% busy in half of the seconds read, while payments waited and were refused. By `rules/admission.rs`, any block that takes over 425 ms to its proof cuts the share, whatever its size.
+The patch makes the country's test fail, rightly. It belongs with a mend of the credit, which was not tried.
 
 ## Wrong guesses
 
+- **We took the credit for scaled.** Each new term reset the scale. Only a run that was the same to the last digit without it showed that.
 - **A longer queue is harmless.** The first window was worse than the rate. Payments that waited 2 s were copied, and the ledger judged two for each.
 - **A batch has left the ledger when its last job has ended.** A copy ends when its original commits, blocks earlier. So the more copies there were, the faster the ledger looked. The old gate counted so too.
 - **The pool's queue does not matter behind a narrow ledger.** The pool is only a fifth wider. Returning claims filled it, went uncounted, and reached the ledger at the pool's rate.
@@ -71,7 +86,7 @@ The rate's rows had the old phones and an unscaled credit. A second here has abo
 ## What is not met
 
 - **A stall still costs more than its length.** After 1 s, a backlog of payments and claims goes into three large blocks, and the p99 is 3 s. Claims are not refused during the stall, and payments do not pass them in the queue for the credit.
-- **The credit is itself cut on delay.** With slow disks the replicas were 60% busy while payments waited 2 s. Its aim of 425 ms from close to proof takes no account of a way that is only long.
-- **A flood still gets its first second and a half.** At ten times narrow replicas' limit that was 20,000 jobs, which expired in blocks of seconds. Payers got 42%, where the old gate got 78% with an unscaled credit.
-- **It is no shorter.** The rate's 13 constants became 10, and the servers' source grew by about 90 lines, some for the simulation's scale.
+- **A flood still gets its first second and a half.** At ten times narrow replicas' limit that was 20,000 jobs, which expired in blocks of seconds. Payers got 42%, **where the old gate got 78%.**
+  Closing at once when 3.5 s of work is under way gave 65% in one run. It was left out, since it may also refuse a burst at an idle network.
+- **It is no shorter.** The rate's 13 constants became 10, and the servers' source grew by about 70 lines.
 - **The gateway's own cores are still metered as [before](gate.md),** with gate-1, 2 and 3. `reads/window.rs`, `reads/pace.rs` and `backlog.rs` stay: they pace reads and put off voids, which the window does not see.

@@ -24,7 +24,6 @@ pub struct Lead {
     pub sequencer: Option<Sequencer>,
     /// Made with the sequencer.
     pub promising: Promising,
-    pub scale: u64,
     /// Of the last sequencer that was stopped, whose closes may yet commit.
     stopped: Option<Closer>,
     /// The entries that the sequencer has taken and the log has not delivered, in the log's order.
@@ -185,8 +184,7 @@ impl Replica {
         }
         let gateways = self.health.callers.expected_gateways();
         self.lead.sequencer = Closer::new(now, &self.timeline, outage)
-            .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways))
-            .map(|it| it.with_scale(self.lead.scale));
+            .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways));
         self.lead.promising = Promising::new(now, self.timeline.height());
     }
 

@@ -38,8 +38,6 @@ pub struct Admission {
     share: u64,
     streams: BTreeMap<StreamId, Stream>,
     unproved: VecDeque<Closed>,
-    /// In a simulation, each byte stands for so many.
-    pub scale: u64,
 }
 
 /// Totals since the stream opened.
@@ -72,7 +70,6 @@ impl Admission {
             share: first_share,
             streams: BTreeMap::new(),
             unproved: VecDeque::new(),
-            scale: 1,
         }
     }
 
@@ -100,12 +97,12 @@ impl Admission {
         let stream = stream
             .filter(|it| it.received < it.credit)
             .ok_or(NoCredit)?;
-        stream.received += bytes as u64 * self.scale;
+        stream.received += bytes as u64;
         Ok(())
     }
 
     pub fn credit(&self, id: StreamId) -> u64 {
-        self.streams.get(&id).map_or(0, |it| it.credit / self.scale)
+        self.streams.get(&id).map_or(0, |stream| stream.credit)
     }
 
     pub fn may_close(&self) -> bool {

@@ -97,13 +97,6 @@ impl Sequencer {
         }
     }
 
-    /// For a simulation, in which each byte of an entry stands for so many.
-    #[must_use]
-    pub fn with_scale(mut self, scale: u64) -> Self {
-        self.admission.scale = scale.max(1);
-        self
-    }
-
     pub fn closed_height(&self) -> u64 {
         self.closer.height()
     }
