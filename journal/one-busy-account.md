@@ -109,3 +109,13 @@ I took the thread for the only limit. With all of the above, three quiet runs of
 But the payouts' p99 was only 1.2 s there, and the webhook had taken 26,000 events a second. That is 1,000 in each 38 ms: the receiver's 25, and the time to write, sign and send a post, in turn. It may have bound the first round too.
 Events are now written out while the last post is under way, and a read takes 16,000, since it waits for a write. `--events-per-post` lifts the rest. Its default keeps a post under the 1 MB that many proxies allow.
 Several posts at once would have given up the order, on which a receiver's cursor rests.
+
+### What is not yet known
+
+The quicker webhook has not been timed on a quiet machine, and nor has a run of 60 s or a file of millions of sales. So the target is not shown to be met. This times all three:
+
+```sh
+back_end TALLY sales --backlog 2000000 --after-backlog --seconds 60 --events --receiver-ms 25 --events-per-post 4000
+```
+
+The next limit should be the writer's thread. A payout's key still enters an index of SQLite's at a random place, and a link still costs about 150 µs.
