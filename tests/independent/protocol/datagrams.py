@@ -1,4 +1,4 @@
-"""The sealed datagrams of docs/links.md, and the framing that they share with sessions."""
+"""The sealed datagrams of docs/protocol.md, and the framing that they share with sessions."""
 
 import hmac
 import os
