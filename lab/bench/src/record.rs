@@ -35,6 +35,8 @@ impl From<IntentId> for Fingerprint {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Row {
     pub tap: Option<Ms>,
+    /// When the wallet was given it. A respend waits for its note.
+    pub ordered: Option<Ms>,
     pub receipt: Option<Ms>,
     /// When the payer learnt that this try was over, with its key still to be voided.
     pub expired: Option<Ms>,

@@ -210,7 +210,7 @@ impl Shard<'_> {
             }),
             give_up_at: self.time_at(device, give_up_at),
         };
-        row.dropped_until = device.offline_until;
+        (row.ordered, row.dropped_until) = (Some(self.now), device.offline_until);
         match device.wallet.order(self.headers.keyring(), order) {
             Err(_) => row.failed = Some(self.now),
             Ok(()) if device.owner >= FIRST_PHONE => device.open.push(id),

@@ -7,6 +7,7 @@ mod summary;
 mod tables;
 mod text;
 mod trouble;
+mod unpaid;
 mod validity;
 mod waits;
 

@@ -12,6 +12,7 @@ use super::{
     bulk::Bulk,
     tables::Second,
     trouble::{CALM_P99_MS, Calls, Trouble},
+    unpaid::{self, Unpaid},
     validity::Validity,
     waits::{Waits, between, within},
 };
@@ -45,6 +46,7 @@ pub struct Summary {
     pub failed_lag: Option<Waits>,
     pub taps: usize,
     pub unpaid_share: f64,
+    pub unpaid: Vec<Unpaid>,
     pub accepted: usize,
     pub accepted_but_not_committed: usize,
     pub plateau_transactions_per_s: f64,
@@ -191,6 +193,7 @@ impl Summary {
             taps: taps.len(),
             unpaid_share: ratio((taps.len() - receipts.len()) as f64, taps.len() as f64)
                 .unwrap_or(0.0),
+            unpaid: unpaid::count(run, taps),
             accepted: accepted().count(),
             accepted_but_not_committed: accepted()
                 .filter(|tap| run.findings.fates[tap.id as usize].commits == 0)

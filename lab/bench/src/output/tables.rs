@@ -10,6 +10,7 @@ use super::{Run, Tap};
 use crate::{
     draws::{Presence, Traits},
     meter::GENERATOR,
+    plan::Kind,
     record::ServerSecond,
     workload::{Ms, WalletId},
 };
@@ -71,6 +72,7 @@ pub(super) fn write_payments(path: &Path, run: &Run, taps: &[Tap]) -> Result<()>
 
 #[derive(Serialize)]
 struct Mishap {
+    kind: Kind,
     payer: WalletId,
     flags: String,
     tap_ms: Ms,
@@ -105,6 +107,7 @@ fn write_mishaps<'a>(
     for tap @ Tap { payment, row, .. } in taps {
         let fate = run.findings.fates[tap.id as usize];
         file.serialize(Mishap {
+            kind: payment.kind,
             payer: payment.payer,
             flags: join(&tap.flags()),
             tap_ms: tap.at,

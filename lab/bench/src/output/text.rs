@@ -56,6 +56,14 @@ impl Display for Summary {
                 usage.cpu_s, usage.peak_memory_mb
             )?;
         }
+        for it in &self.unpaid {
+            let (kind, why) = (name(it.kind), name(it.why).replace('_', " "));
+            writeln!(
+                f,
+                "no receipt: {} {kind} taps from {} to {} s, {why}",
+                it.count, it.from_s, it.until_s
+            )?;
+        }
         writeln!(
             f,
             "outcomes learnt late: {} by the clock, {} with outages and overloads excused",
