@@ -349,7 +349,9 @@ impl<C: Caller> Jobs<C> {
         let has_failed = refusal.cause() != Cause::StaleReference;
         job.setbacks.attempts = job.setbacks.attempts.saturating_add(has_failed.into());
         if job.witness().is_none() {
-            return Err(Ending::Refuse(refusal));
+            // "Stale" says that the intent is still alive, which only its row can show.
+            let awaits_row = !has_failed && job.account == Account::Awaited;
+            return awaits_row.then_some(()).ok_or(Ending::Refuse(refusal));
         }
         if job.setbacks.attempts >= ATTEMPTS {
             let why = format!("the pool gave no usable proof: {refusal}");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use tally_api::{Answer, Call, NotesPage};
+use tally_api::{Answer, Call, Cause, NotesPage};
 use tally_protocol::{Hash, Intent, Outcome, Output, Tag};
 use tally_watch::MAX_NOTES_OF_TAG;
 
@@ -241,6 +241,21 @@ fn a_late_copy_gets_its_receipt_from_a_gateway_that_takes_no_payment_and_never_s
     world.run(20);
     world.receipt(&copy, &intent);
     assert!(new.reply().is_err());
+}
+
+#[test]
+fn an_old_proof_is_called_stale_only_once_its_row_shows_that_it_has_not_committed() {
+    let mut world = World::new();
+    let [paid, unpaid] = [1, 2].map(|it| world.first(it));
+    world.commit_elsewhere(&paid);
+    world.run(9000);
+    world.rows_are_frozen = true;
+    let [copy, too_old] = [&paid, &unpaid].map(|it| world.submit_at(it, 1));
+    world.run(300);
+    world.rows_are_frozen = false;
+    world.run(300);
+    world.receipt(&copy, &paid);
+    assert_eq!(too_old.cause(), Cause::StaleReference);
 }
 
 #[test]
