@@ -2,11 +2,12 @@
 
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from random import Random
 
+from checks.faults import role
 from one_machine import faults as f
 from one_machine import wide_faults as wide
 from one_machine.cluster import Cluster
@@ -15,6 +16,7 @@ from one_machine.shapes import Shape
 Kind = tuple[f.Harm, f.Targets]
 REPLICA, GATEWAYS, POOL = f.one("replica"), f.machine_with("gateway"), f.machine_with("dispatcher")
 UPGRADE_FROM = 15
+UPGRADE_ORDER = "replica", "dispatcher", "gateway", "prover"
 LATEST_OVERLAP_SECONDS = 10
 """How long after the start of a step its second fault may begin."""
 
@@ -147,9 +149,10 @@ def sleep_until(moment: float) -> None:
     time.sleep(max(moment - time.time(), 0))
 
 
-def roll(cluster: Cluster, tally: str) -> None:
+def roll(cluster: Cluster, tally: str, roles: Sequence[str] = UPGRADE_ORDER) -> None:
     cluster.tally, nodes = tally, cluster.nodes()
     Random(cluster.shape.seed).shuffle(nodes)
+    nodes.sort(key=lambda node: roles.index(role(node)))
     for node in nodes:
         with cluster.fault("restart", "kill", node):
             cluster.stop(node, by=signal.SIGTERM)
@@ -160,15 +163,14 @@ def roll(cluster: Cluster, tally: str) -> None:
 
 
 def upgrade(cluster: Cluster, tally: str) -> None:
-    """With mirrors to come, it takes every step of docs/maintenance.md, and once goes back."""
+    """It takes the steps of docs/maintenance.md. With mirrors to come, it once goes back."""
     old = cluster.tally
     roll(cluster, tally)
-    if not cluster.planned_mirrors:
-        return
-    roll(cluster, old)
-    roll(cluster, tally)
-    cluster.insist("upgrade")
-    time.sleep(10)
+    if cluster.planned_mirrors:
+        roll(cluster, old, UPGRADE_ORDER[::-1])
+        roll(cluster, tally)
+        cluster.insist("upgrade")
+        time.sleep(10)
     cluster.insist("upgrade", "--finish")
     for mirror in cluster.planned_mirrors:
         cluster.insist("credential issue mirror", f"--host={cluster.hosts([mirror])}")
