@@ -108,6 +108,14 @@ impl Survey {
                 names if names.is_empty() => format!(", with {ready} of {replicas} replicas ready"),
                 names => format!(", with no answer from {names}"),
             };
+            // A gateway is ready only while it reaches a replica.
+            if !self.of(Role::Replica).any(NodeReport::has_answered)
+                && let Some(gateway) = self.ready(Role::Gateway).next()
+            {
+                let node = gateway.node;
+                detail +=
+                    &format!(". But {node} serves, so this folder may have their old addresses");
+            }
             if let Some(step) = NodeReport::way_out_of_wait(&self.reports, &self.layout) {
                 detail = format!(", since {step}");
             }
@@ -180,7 +188,7 @@ impl Survey {
         let staffed = self.of(Role::Dispatcher).filter(is_staffed);
         let wait = staffed.map(quoted).fold(0.0, f64::max);
         let queue = (wait > STALL.as_secs_f64())
-            .then(|| Reason::new("they wait", format!(" {wait:.0} s for the pool")));
+            .then(|| Reason::new("payments wait", format!(" {wait:.0} s for the pool")));
         let refuses = |it| self.metric(it, "gateway_shedding") > 0.0;
         let refusing = (self.of(Role::Gateway).any(refuses))
             .then(|| Reason::new("the gateways turn some away", ""));
@@ -361,7 +369,10 @@ mod tests {
             survey.reports.push(NodeReport::new(node, Ok(status)));
             let metrics = format!("tally_pool_slots {slots}\n{quote}");
             survey.readings.insert(node, Reading::parse(&metrics));
-            assert_eq!(survey.verdict().to_string().contains("20 s"), is_slow);
+            assert_eq!(
+                survey.verdict().to_string().contains("payments wait 20 s"),
+                is_slow
+            );
         }
     }
 
@@ -400,6 +411,19 @@ mod tests {
         }
         let said = survey.verdict().to_string();
         assert!(said.ends_with("stalled, with no answer from replica-1, replica-2"));
+    }
+
+    #[test]
+    fn a_folder_that_reaches_no_replica_is_doubted_while_a_gateway_serves() {
+        for (down, is_doubted) in [(&[][..], true), (&[Peer::gateway(0)], false)] {
+            let mut survey = survey(down, "tally_pool_slots 4");
+            for report in &mut survey.reports[..3] {
+                *report = NodeReport::new(report.node, Err(anyhow::anyhow!("refused")));
+            }
+            let verdict = survey.verdict();
+            assert!(!verdict.payments_work);
+            assert_eq!(verdict.to_string().contains("old addresses"), is_doubted);
+        }
     }
 
     #[test]

@@ -33,7 +33,8 @@ enum Query<'a> {
     /// An id or its start, with the block to look in.
     Id(Vec<u8>, Option<u64>),
     Block(u64),
-    Account(&'a str),
+    Address(&'a str),
+    Unclear,
 }
 
 impl<'a> Query<'a> {
@@ -59,7 +60,8 @@ impl<'a> Query<'a> {
         match (id, height.and_then(|it| it.replace(',', "").parse().ok())) {
             (Some(id), height) => Self::Id(id, height),
             (None, Some(height)) => Self::Block(height),
-            (None, None) => Self::Account(text),
+            (None, None) if views::is_address(text) => Self::Address(text),
+            (None, None) => Self::Unclear,
         }
     }
 }
@@ -69,7 +71,11 @@ pub async fn find(operator: &Operator, reader: &CheckedReader, query: &str) -> R
     Ok(match Query::parse(query.trim()) {
         Query::Nullifier(it) => Found::Nullifier(views::nullifier(reader, it).await?),
         Query::Block(height) => Found::Block(views::block(reader, Some(height)).await?.into()),
-        Query::Account(text) => Found::Account(views::account(reader, text, views::LATEST).await?),
+        Query::Unclear => anyhow::bail!(
+            "give a whole id or its first {} digits, an address, a nullifier or a block's height",
+            2 * LEAST_ID_BYTES
+        ),
+        Query::Address(text) => Found::Account(views::account(reader, text, views::LATEST).await?),
         Query::Id(id, None) => anywhere(operator, reader, &id).await?,
         Query::Id(id, height) => {
             let height = views::existing(reader, height).await?;
@@ -145,6 +151,10 @@ fn a_query_is_read_as_people_paste_it() {
         Query::parse("010203040506"),
         Query::Id(vec![1, 2, 3, 4, 5, 6], None)
     );
+    for cut_id in ["5f0c", "5f0c19a2b7e4d"] {
+        assert_eq!(Query::parse(cut_id), Query::Unclear);
+    }
+    assert_eq!(Query::parse("TALLY1Q8"), Query::Address("TALLY1Q8"));
     assert_eq!(Query::parse("1204"), Query::Block(1204));
     assert!(matches!(
         Query::parse(&format!("3:{text}")),

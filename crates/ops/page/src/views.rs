@@ -245,9 +245,14 @@ pub async fn nullifier(reader: &CheckedReader, nullifier: Nullifier) -> Result<N
     })
 }
 
+/// Whether it is meant as one. It may be mistyped.
+pub(crate) fn is_address(text: &str) -> bool {
+    text.to_ascii_lowercase().starts_with("tally")
+}
+
 pub fn parse_account(network: &NetworkId, id_or_address: &str) -> Result<AccountId> {
     let text = id_or_address.trim();
-    if text.to_ascii_lowercase().starts_with("tally") {
+    if is_address(text) {
         return Ok(Address::parse(network, text)?.account);
     }
     text.parse()
