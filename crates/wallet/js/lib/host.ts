@@ -11,11 +11,15 @@ export interface Host {
 
 export function encode(call: object): string {
   return JSON.stringify(call, (name, value) => {
-    if (name === "amount" && value != null && typeof value !== "bigint") {
-      throw new WalletError("invalid", "invalid", "an amount must be a bigint, such as 250n");
+    if (name === "amount" && value != null && !isAmount(value)) {
+      throw new WalletError("invalid", "invalid", "an amount must be a positive 64-bit bigint, such as 250n");
     }
     return typeof value === "bigint" ? value.toString() : value;
   });
+}
+
+function isAmount(value: unknown): boolean {
+  return typeof value === "bigint" && value === BigInt.asUintN(64, value);
 }
 
 interface Answer {

@@ -42,7 +42,7 @@ export interface RequestTerms {
   memo?: string;
   /** One account pays a request with an id at most once. */
   id?: string;
-  /** In seconds. */
+  /** A date in seconds since 1970, such as `Math.floor(Date.now() / 1000) + 900`. */
   expires?: number;
 }
 

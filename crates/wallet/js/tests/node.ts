@@ -51,6 +51,7 @@ test("Node: bad calls say what is wrong, and a late cancel gives the commit", as
   ]) {
     await assert.rejects(wallet.pay({ key: "a", to, amount: 1n, ...(bad as object) }), { kind: "invalid" });
   }
+  await assert.rejects(wallet.pay({ key: "a", to, amount: -1n }), /an amount must be/);
   await assert.rejects(wallet.payRequest(to, { amount: 1n }), /give a key/);
   await assert.rejects(wallet.pay({ key: "big", to, amount: 11n }), { code: "overdraft" });
   await assert.rejects(wallet.cancel("b"), { code: "not_found" });
