@@ -24,6 +24,8 @@ A call with no filter counts as all 64 bits, which marks a released wallet's pay
 
 Two single keys match by chance in 1 of 595,665 pairs. One key matches a payment of ten in about 5%, and one of fifty mostly. These figures are computed.
 
+A list that a cancel withdraws is named by [only one of its keys](bugs/cedar-1-cancel-of-a-list-ends-anothers-accepted-payment.md).
+
 ## What it does not do
 
 - Between two released wallets, a void still races an accepted payment, as under 0.6.0. No claim or payment does.

@@ -3,12 +3,12 @@
 //! Any other void may be older than a new try. A run that made another void instead would end the
 //! tries that were begun after the cancel.
 
-use std::mem;
+use std::{collections::BTreeSet, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{Intent, IntentId, OrderKeys};
 
-use super::{Change, Core, chain::Attempt, orders::Orders, work::Step};
+use super::{Change, Core, Limit, chain::Attempt, orders::Orders, work::Step};
 use crate::{Key, keys::derive};
 
 /// An attempt that was built after the last cancel of each of these keys, and voids them.
@@ -34,8 +34,13 @@ impl Core {
         match attempt.is_cancel {
             Some(true) if !attempt.keys.is_empty() => None,
             Some(true) => {
+                // One key finds a list's transaction, and dozens would match any other payment too.
+                let mut lists = BTreeSet::new();
                 let cancelled = orders.doomed().filter(|it| it.is_called_off());
-                Some(cancelled.map(|it| &it.order.key).fold(OrderKeys::NONE, add))
+                let named = cancelled.filter(|it| {
+                    it.limit != Limit::Withdrawn || it.list.is_none_or(|list| lists.insert(list))
+                });
+                Some(named.map(|it| &it.order.key).fold(OrderKeys::NONE, add))
             }
             _ => Some(attempt.keys.iter().fold(OrderKeys::NONE, add)),
         }

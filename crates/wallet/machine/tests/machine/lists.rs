@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_protocol::MAX_NOTES;
+use tally_protocol::{MAX_NOTES, OrderKeys};
 use tally_wallet_machine::{Action, Event, Failure, List, Payment, Wallet};
 
 use crate::{
@@ -174,4 +174,32 @@ fn no_part_of_a_list_is_paid_if_a_note_that_it_counts_on_is_taken_back() {
     give_list(&world, &mut phone, &[OPENING_BALANCE, 5], GIVE_UP);
     world.finish(&mut [&mut phone]);
     assert_eq!(failures(&phone, Failure::Withdrawn), 2);
+}
+
+#[test]
+fn the_cancel_of_a_list_may_end_that_list_and_no_other_devices_payment() {
+    for (restarts, is_withdrawn) in [(false, false), (true, false), (false, true)] {
+        let mut world = World::new();
+        let (mut phone, mut tablet) = (synced(&mut world), synced(&mut world));
+        let last_keys = |it: &Device| OrderKeys(*it.order_keys.last().unwrap());
+        phone.spoil_attempts(1, || Fate::Swallow);
+        tablet.spoil_attempts(1, || Fate::Swallow);
+        world.tap(&mut phone, "rent", world.keys(2).address(), 7);
+        give_list(&world, &mut tablet, &[1; 60], GIVE_UP);
+        world.run(2, &mut [&mut phone, &mut tablet]);
+        let (rent, list) = (last_keys(&phone), last_keys(&tablet));
+
+        assert!(match is_withdrawn {
+            true => tablet.withdraw(&key("30")),
+            false => tablet.cancel(&key("30")),
+        });
+        world.exchange(&mut tablet);
+        if restarts {
+            tablet = tablet.restarted();
+        }
+        world.finish(&mut [&mut tablet]);
+        let cancel = last_keys(&tablet);
+        assert_eq!(world.notes_made(), 0);
+        assert!(cancel.may_share_one(list) && !cancel.may_share_one(rent));
+    }
 }

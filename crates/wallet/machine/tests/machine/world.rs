@@ -56,6 +56,8 @@ pub struct Device {
     pub marks: Vec<bool>,
     /// How many of those came with a sound pass for its newest attempt.
     pub passes: usize,
+    /// The `order_keys` of each attempt.
+    pub order_keys: Vec<u64>,
     pub network: Box<dyn FnMut(&Call) -> Fate>,
     /// What its proofs really take.
     pub proof_time: Duration,
@@ -105,6 +107,7 @@ impl Device {
             events: Vec::new(),
             sent: Vec::new(),
             marks: Vec::new(),
+            order_keys: Vec::new(),
             passes: 0,
             network: Box::new(|_| Fate::Deliver),
             proof_time: Duration::ZERO,
@@ -400,6 +403,7 @@ impl World {
         }
         let mut fate = (device.network)(&request.call);
         device.marks.extend(request.is_void);
+        device.order_keys.extend(request.order_keys);
         if let (Some(true), Some(pause)) = (request.is_void, self.chain.full_pool) {
             fate = Fate::refuse(Refusal::new(Cause::PoolFull, "full").with_retry_after(pause));
         }
