@@ -282,6 +282,44 @@ fn under_a_fee_only_a_till_with_a_daily_amount_refunds_more_than_the_account_kep
 }
 
 #[test]
+fn no_round_of_a_thief_with_the_till_costs_the_account_whatever_his_witness_says() {
+    let lies: [fn(&mut Draft); 6] = [
+        |_| {},
+        |it| it.tiers = None,
+        |it| it.tiers.as_mut().unwrap().officers.clear(),
+        // The certificate has ended by then.
+        |it| ruled(it).day = 1,
+        |it| ruled(it).refunds[0].note.amount *= 2,
+        // That role has a daily amount.
+        |it| ruled(it).actor = CLERK.0,
+    ];
+    let (rng, mut refunds) = (&mut StdRng::seed_from_u64(0), 0);
+    for round in 0..120 {
+        let mut shop = Shop::ruled_under_tiers();
+        if rng.random() {
+            shop = shop.upgraded();
+        }
+        let basis_points = *[1, 150, 3333, 9999, 10_000].choose(rng).unwrap();
+        let fee = |it: &mut TierGrant| it.tier.fee.as_mut().unwrap().basis_points = basis_points;
+        shop.install(Some(shop.certificate(OFFICER, fee))).unwrap();
+        let (before, amount) = (shop.state.balance, rng.random_range(1..=100));
+        let sale = Note {
+            amount,
+            ..shop.sale()
+        };
+        shop.take(TILL, std::slice::from_ref(&sale)).unwrap();
+        // He takes the most that passes.
+        refunds += usize::from((1..=amount).rev().any(|refunded| {
+            let mut draft = refunding(&shop, sale.clone(), 0, refunded);
+            lies[round % lies.len()](&mut draft);
+            shop.commit(draft, TILL.1).is_ok()
+        }));
+        assert!(shop.state.balance >= before, "round {round}");
+    }
+    assert!(refunds > 20, "{refunds}");
+}
+
+#[test]
 fn a_till_refunds_no_sale_that_was_claimed_before_the_move() {
     // The sale was claimed in block 1.
     for (unstamped_until, outcome) in [(0, Ok(())), (1, forbidden(EarlierSale))] {
