@@ -19,3 +19,12 @@ They also passed in a second trial, with all 166 timed tests. The load is the li
 | Four of `bench::` | They ran side by side. The one that printed its report was invalid by its own measure, with up to 96% of taps begun late. In two, a payment failed unpaid. The fourth's audit found a violation, of a kind that the log does not name. |
 | `accepted_payments_outlive_the_loss_of_every_gateway_and_its_disk`, `new_tiers_wait_for_the_accepted_payments_that_they_would_refuse` | In the setup, a payment got its receipt without hearing "accepted" first, as it may while a gateway cannot promise. |
 | `timed_a_prover_leaves_a_thief_who_holds_its_links_to_all_of_several_dispatchers` | A prover missed its 15 s in a run of 94 s. The repeats took 11 to 15 s in all. |
+
+## A second reader
+
+A model that made none of these changes read them. The first is as strict. The other two are right, and each shows a little less:
+
+- The races still require one winner and the loser's reason. That a loser reached the ledger is now true by their set-up, so it no longer shows that two gateways really raced.
+- The stream's test would now pass if no first grant ever had credit. No other test looks at a first grant's credit.
+
+The audit's violation in the fourth benchmark is still unexplained.

@@ -8,3 +8,5 @@
 | `a_reservation_and_its_job_outlive_the_loss_of_every_disk_in_turn` | The job must be there when the replica is ready, and not merely later | Stricter |
 | `a_gateway_never_sends_a_header_to_prove_against`, and `check_stale` | [Only a `Submit` is doctored](bugs/stale-1-caller-that-only-asks-hears-anothers-refusal.md), and a reference of the wrong length is a finding | The checker reports more, and crashes on less |
 | The scripts of larch-4 and fjord-2 | They are back, with the scenes that still fail: links that narrow after `accepted`, and a restart while promises stand | Each had no test |
+
+A model that made none of these changes read them, and found each as strict as this table says.

@@ -12,3 +12,11 @@ No limit, timing or seed was changed.
 | The case of caveat-26 | It stops every node for the upgrade from 0.4.0. It was not run, since it needs that release | The manual now says so |
 | The simulation's shop | Its till has a daily amount that nothing reaches | Its refunds are whole and under a fee, so they stay as they were |
 | The script that found tansy-2 ([the change](bugs/tansy-2-script.patch)) | If the whole refund is refused, the thief refunds the most that he can, and stops when he has nothing. Its verdict is the same | It stopped with no verdict at the refusal |
+
+## A second reader
+
+A model that made none of these changes read them, and ran the script of tansy-2 as changed. Its verdict is as strict: on 0.6.0 it leaves the shop 0 of its 10,000, and on this release all of it.
+
+- **One check is lost.** No test now requires that `upgrade` imports a charter from before the register, with its added and former gateways. That code remains. The data of release 3 shows only that a retired replica stays retired.
+- The simulation's till never meets the new refusal. The kernel's tests and one on processes do.
+- Not listed above, and as strict: the tests that set a field which is gone (`directives`, `follows_keys`, `is_by_date`), and the QEMU test, which CI still runs once.

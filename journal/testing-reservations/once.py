@@ -169,8 +169,66 @@ async def hasty(net: Network, phones: Phones) -> None:
     net.start()
 
 
+async def when_ready(net: Network, phones: Phones) -> None:
+    """With no gateway, replicas are emptied in turn, each the moment that the last says "ready"."""
+    net.kill(*net.all("gateway"))
+    for node in net.all("replica") * 3:
+        net.kill(node)
+        shutil.rmtree(net.folder / node / "data")
+        net.start(node)
+        began = time.monotonic()
+        while not net.status(node).get("ready"):
+            await sleep(0.01)
+        say(node, f"{time.monotonic() - began:.1f} s", net.metric(node, "stored_jobs"))
+    net.start()
+
+
+async def states(net: Network, seconds: int) -> None:
+    last = None
+    for _ in range(seconds):
+        now = [net.status(it).get("state") for it in net.all("replica")]
+        if now != last:
+            say(now, [net.status(it).get("alarm") for it in net.all("replica")])
+        last = now
+        await sleep(1)
+    status = await run(net.attempt, "status")
+    say(status.returncode, status.stdout, status.stderr)
+
+
+async def unwritable(net: Network, _: Phones) -> None:
+    """Two replicas start, in turn, with a folder of jobs that they cannot make."""
+    net.signal(signal.SIGSTOP, "prover-0")
+    for node in "replica-0", "replica-1":
+        net.kill(node)
+        shutil.rmtree(jobs := net.folder / node / "data/jobs")
+        jobs.symlink_to(net.scratch / "nowhere/jobs")
+        net.start()
+        await states(net, 15)
+    net.signal(signal.SIGCONT, "prover-0")
+    await states(net, 10)
+    await states(net, 60)
+
+
+async def only_the_dead(net: Network, _: Phones) -> None:
+    """Only a replica that is down has the jobs."""
+    net.signal(signal.SIGSTOP, "prover-0")
+    await sleep(3)
+    net.kill("replica-0", "replica-4")
+    for node in net.all("replica")[:4]:
+        shutil.rmtree(net.folder / node / "data/jobs")
+    net.start("replica-0")
+    await states(net, 30)
+    net.kill(*net.all("gateway"))
+    net.start(*net.all("gateway"))
+    net.signal(signal.SIGCONT, "prover-0")
+    await states(net, 20)
+    net.start()
+    await states(net, 10)
+
+
 async def case(net: Network) -> None:
-    net.init(funded=400, gateways=3, slots=1).start().ready()
+    replicas = 5 if sys.argv[1] == "only_the_dead" else 3
+    net.init(funded=400, replicas=replicas, gateways=3, slots=1).start().ready()
     phones = await Phones(net).begin()
     await phones.fund_notes(phones.wallets[-201:-1])
     life_s = 70 if sys.argv[1] == "hasty" else 600
