@@ -220,6 +220,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - counter-1: [One lost page gave a request another's amount](counter-1-lost-page-gives-a-request-another-amount.md)
 - counter-2: [25,000/month paid 25, and 13月薪 was refused](counter-2-thousands-before-a-word.md)
 - counter-3: [Serve named no lost payment unless incoming was called](counter-3-serve-names-no-loss.md)
+- country-2: [The busiest merchant stopped finding notes in a spike (partly open)](country-2-busiest-merchant-stops-finding-notes.md)
+- country-3: [Respends go unpaid while mailboxes are slow (open)](country-3-respends-go-unpaid-while-mailboxes-are-slow.md)
 - crane-1: [After a cut-off resume, a survivor that has lost its announcement is refused](crane-1-resume-refuses-the-survivor-after-a-cut.md)
 - crane-2: [`backup save --store s3://...` writes a local folder](crane-2-save-to-a-bucket-writes-a-local-folder.md)
 - crane-3: [A resume sets aside the only disks that have an old block](crane-3-resume-sets-aside-the-only-old-blocks.md)

@@ -15,7 +15,8 @@ use tally_protocol::{
 use crate::AccountKey;
 
 /// Anyone may listen to a large shop at every gateway. More notes than this in one block are left to reads.
-pub const MAX_NOTES_OF_TAG: usize = 256;
+/// Those cannot keep up with such a shop at the peak, so it allows for 16,000 notes a second.
+pub const MAX_NOTES_OF_TAG: usize = 2048;
 
 /// It has its block proof.
 #[derive(Debug)]

@@ -250,3 +250,23 @@ fn a_listener_that_has_missed_a_restore_is_answered_at_once() {
     assert_eq!(page(&asleep).tip.header.restored_ms, 7);
     assert!(awake.waits());
 }
+
+/// A page from a replica takes seconds at the peak, and holds a fifth of a second's notes.
+#[test]
+fn a_shop_with_ten_thousand_notes_a_second_is_served_from_the_feed() {
+    let mut world = listened_to();
+    let (reads, mut from) = (world.reads(), 0);
+    for block in 1..=4 {
+        let mut phone = world.call(mailbox(from, 1024, 60_000));
+        (0..5).for_each(|_| pay(&mut world, &[MINE; 250]));
+        world.run(125);
+        while page(&phone).more {
+            from = page(&phone).next_position;
+            phone = world.call(mailbox(from, 1024, 0));
+            world.run(0);
+        }
+        assert_eq!(phone.answer(), world.ledger.answer(&mailbox(from, 1024, 0)));
+        from = page(&phone).next_position;
+        assert_eq!((from, world.reads()), (1250 * block, reads));
+    }
+}

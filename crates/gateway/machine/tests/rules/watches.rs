@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use tally_api::{Answer, Call, Cause, NotesPage};
-use tally_protocol::{Hash, Intent, Outcome, Output, Tag};
+use tally_protocol::{Hash, Intent, MAX_NOTES, Outcome, Output, Tag};
 use tally_watch::MAX_NOTES_OF_TAG;
 
 use crate::world::{Phone, World};
@@ -25,8 +25,11 @@ fn pay(world: &mut World, payer: u32, tag: Tag, notes: usize) {
         tag,
         sealed: vec![7; 40],
     };
-    let outputs = (0..notes).map(output).collect();
-    world.commit_elsewhere(&world.changed(&world.first(payer), |it| it.outputs = outputs));
+    let outputs = Vec::from_iter((0..notes).map(output));
+    for (part, outputs) in (0..).zip(outputs.chunks(MAX_NOTES)) {
+        let first = world.first(payer + (part << 24));
+        world.commit_elsewhere(&world.changed(&first, |it| it.outputs = outputs.to_vec()));
+    }
 }
 
 /// The page has exactly the mailbox's notes from `from` to where it says that it ends.
