@@ -110,12 +110,17 @@ But the payouts' p99 was only 1.2 s there, and the webhook had taken 26,000 even
 Events are now written out while the last post is under way, and a read takes 16,000, since it waits for a write. `--events-per-post` lifts the rest. Its default keeps a post under the 1 MB that many proxies allow.
 Several posts at once would have given up the order, on which a receiver's cursor rests.
 
-### What is not yet known
+### On a quiet machine
 
-The quicker webhook has not been timed on a quiet machine, and nor has a run of 60 s or a file of millions of sales. So the target is not shown to be met. This times all three:
+Commit b7cc4baf, on 32 hardware threads, with `--events --receiver-ms 25`. The figures are the p99 from receipt to webhook.
 
-```sh
-back_end TALLY sales --backlog 2000000 --after-backlog --seconds 60 --events --receiver-ms 25 --events-per-post 4000
-```
+| Sales and payouts a second | File | For | p99, s |
+|---|---|---|---|
+| 20,000 + 5,000 | New | 20 s | 2.30 and 1.85 |
+| 32,000 + 8,000, with 4,000 events a post | New | 10 s | 5.9. The last post came 6 s after the last receipt |
+| 20,000 + 5,000, likewise | With 2 million sales | 60 s | **13.8, 9.0 and 8.9**, and growing |
 
-The next limit should be the writer's thread. A payout's key still enters an index of SQLite's at a random place, and a link still costs about 150 µs.
+**So the target is missed, and the webhook was a wrong guess too.** Its change gained nothing. The server carries about 20,000 sales beside 5,000 payouts on a new file, and by the lag's growth 17,000 to 18,000 on a large one.
+It used 2.4 cores, at 93 to 101 µs each, and payouts kept a p99 of 0.9 to 1.5 s throughout.
+
+The limit should be the writer's thread, which was not profiled in these runs. A payout's key still enters an index of SQLite's at a random place, and a link still costs about 150 µs.
