@@ -13,7 +13,7 @@ It is `lab/fleet/country.toml`, which now has [mirrors](mirrors-race.md) and hal
 
 ## The run
 
-Commit a68e62fb played it once, on 88 machines, for 105 core-hours. The servers had 268 cores, where 0.6.0's fleet had 394. These hosts withheld little, but they had no AVX-512, and a transaction took the gateways half as much CPU again as on the last fleet.
+Commit a68e62fb played it once, on 88 machines, for 105 core-hours. The servers had 268 cores, where 0.6.0's fleet had 394. These hosts withheld little, but they had no AVX-512, and in the spike a transaction took the gateways half as much CPU again as on the last fleet.
 
 **It is the first valid run of the whole evening:** at most 0.02% of the taps were late in any 10 s. **Its audit failed** on 177 late outcomes, and found nothing else.
 
@@ -28,7 +28,7 @@ Commit a68e62fb played it once, on 88 machines, for 105 core-hours. The servers 
 | The whole spike | 1,000 | Never, with 18.5% unpaid | 680 / **1,780**, with 0.002% unpaid |
 | The 45 s after the fall | 650 | | 465 / **755** |
 
-Of all 16.7 million taps, **0.066% have no receipt**, against a target of 0.001%. Only 94 of those 11,110 are ordinary or cold taps. Most of the rest were to spend a note that their wallet did not get in time, since reads were refused.
+Of all 16.7 million taps, **0.066% have no receipt**, against a target of 0.001%. Only 94 of those 11,110 are ordinary or cold taps. The rest were to spend a note that had just come, and we infer that refused reads kept their wallets from finding it in time (country-3).
 
 **The cut missed the leader.** Its host withheld 2 to 3 cores from 60 s on, and the new rule moved the lead to zone b in the seconds before zone a was cut off. That is what the rule is for, but it made the fault an easier one.
 The lead then stayed through the cut, the return and the spike. The returning replicas caught up in 20 s.
@@ -39,8 +39,8 @@ The lead then stayed through the cut, the return and the spike. The returning re
    They then refused up to 230,000 reads and 20,000 claims a second, and 2,000 to 4,000 payments, which nearly all got in at their next try. So **payments got all but 0.005% of an overload**, and the p99 was under 1 s again as soon as the load had fallen.
    The overload still made work for itself: datagrams rose from 330,000 a second to 580,000, and copies that the ledger rejected from 8,000 to 25,000. What tipped it at 280 s is not traced.
 2. **Yes.** The pool grew from 21,600 slots to 42,100 between 120 and 190 s, partly while the region was gone, and no wait shows it. It was up to 97% busy in the spike, where the queue's p99 reached 200 ms.
-3. **The slow listeners at the cut are those in the background,** with a p99 of 27 s, against 1.3 s for those in front. The load machines added nothing: the worst one's p99 was within a fifth of the median one's.
-   **The busiest merchant fell 64 s behind** in the spike, from before anything was refused.
+3. **The slow listeners at the cut are those in the background,** with a p99 of 27 s, against 1.3 s for those in front. The load machines added little: for payers, the worst one's p99 was within a fifth of the median one's.
+   **The busiest merchant fell 64 s behind** in the spike, from before anything was refused (country-2).
 
 The servers took **741 µs** a transaction in calm and 544 in the spike's first half, against a target of 300. Mirrors are about a fifth of that.
 
