@@ -28,7 +28,7 @@ Senders hear that their jobs are queued, since silence would have them send copi
 
 A job that is promised for its wait in the pool, before the queue for the log stands, has no place ahead of others in that queue. The gateway does not know the link's rate until it has filled it.
 With the same rush and 9 slots in place of 200, 1 of 310 accepted payments expired, in one run on a very busy machine. With 14 and 30 slots, none of 195 and of 98 did.
-With 16 slots and 240 payments to 250 payees each, all sent at once, 199 of 208 did. That is the case of its script.
+With 16 slots and 240 payments to 250 payees each, all sent at once, 199 of 208 did. That was the case of its first script.
 Giving promised jobs the credit first, and booking their bytes against the link's rate, was not tried, for want of time. [The known issues](../../docs/known-issues.md) lead to its test.
 
 ## A second attempt
