@@ -252,7 +252,7 @@ impl Scene {
     }
 
     /// The spike of `workloads/country.toml` in three regions, on replicas that just carry it with its claims.
-    /// Each gateway stands for six. The leader's credit is not scaled, and so never binds.
+    /// Each gateway stands for six.
     pub fn country(limps: &'static [Limp]) -> Self {
         let it = Self::past_the_limit(Narrow::ReplicaCores, 1.0, 0.8, seconds(20));
         let times = |count: usize| Capacity {

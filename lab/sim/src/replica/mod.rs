@@ -205,6 +205,7 @@ impl Replica {
 impl World {
     pub fn start_replica(&mut self, index: usize) {
         let node = Node::Replica(index);
+        (self.replicas[index].machine).set_scale(self.net.scale_of_gateway() as u64);
         (self.net).every(node, HICCUP / 4, move |world| world.keep_checkpoints(index));
         self.net.every(node, HICCUP / 2, move |world| {
             world.replicate(index);

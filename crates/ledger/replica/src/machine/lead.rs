@@ -24,6 +24,8 @@ pub struct Lead {
     pub sequencer: Option<Sequencer>,
     /// Made with the sequencer.
     pub promising: Promising,
+    /// Zero, but in a simulation. See [`Sequencer::with_scale`].
+    pub scale: u64,
     /// Of the last sequencer that was stopped, whose closes may yet commit.
     stopped: Option<Closer>,
     /// The entries that the sequencer has taken and the log has not delivered, in the log's order.
@@ -87,7 +89,7 @@ impl Replica {
         lead.unanswered -= 1;
         lead.stored = lead.stored.max(stored);
         match (&mut lead.sequencer, stored) {
-            (Some(sequencer), Some(_)) => sequencer.handle_stored(),
+            (Some(sequencer), Some(_)) => sequencer.handle_stored(now),
             _ => self.stop_leading(now),
         }
     }
@@ -156,6 +158,7 @@ impl Replica {
                 term,
                 elected_at: now,
                 is_recalling: !heights.is_empty(),
+                scale: self.lead.scale,
                 ..Lead::default()
             };
             if self.lead.is_recalling {
@@ -184,7 +187,8 @@ impl Replica {
         }
         let gateways = self.health.callers.expected_gateways();
         self.lead.sequencer = Closer::new(now, &self.timeline, outage)
-            .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways));
+            .map(|closer| Sequencer::new(self.index, &self.timeline, closer, gateways))
+            .map(|it| it.with_scale(self.lead.scale));
         self.lead.promising = Promising::new(now, self.timeline.height());
     }
 

@@ -152,6 +152,11 @@ impl Replica {
         self.least_step = transactions.max(1);
     }
 
+    /// For a simulation, in which each byte of credit stands for so many.
+    pub fn set_scale(&mut self, scale: u64) {
+        self.lead.scale = scale;
+    }
+
     /// The log says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
     pub fn handle_log(&mut self, now: Duration, log: Status) {
         self.is_caught_up |= log.caught_up || log.leading;

@@ -3,6 +3,9 @@
 //! Every stream gets the same share, so a busy gateway cannot crowd out a quiet one. The share
 //! follows the time that blocks take to get their proofs. That spans the log, the network and
 //! a majority's ledgers, so whichever of them is slowest sets the pace, and no one disk does.
+//!
+//! Less load does not shorten the way to a slow or distant disk. So the ledgers' queue is timed from
+//! when a block is stored, and the log's own queue has a wider bound. See `journal/credit-and-delay.md`.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use tally_timing::HICCUP;
+use tally_timing::{HICCUP, STALL};
 
 /// Closed blocks that may await a proof: one on its way to the disks, one in the ledgers, and one
 /// ready to follow it. Blocks then wait, so a stall makes no run of empty ones that ends lifetimes.
@@ -38,6 +41,8 @@ pub struct Admission {
     share: u64,
     streams: BTreeMap<StreamId, Stream>,
     unproved: VecDeque<Closed>,
+    /// In a simulation, each byte stands for so many.
+    pub scale: u64,
 }
 
 /// Totals since the stream opened.
@@ -54,9 +59,13 @@ struct Stream {
 struct Closed {
     height: u64,
     at: Duration,
+    /// From then until a majority had stored it.
+    in_log: Duration,
     interval: Duration,
     /// The most that one stream put into it, scaled to the shortest interval.
     used_share: f64,
+    /// The mean of that over this block and those that it queued behind.
+    queued_share: f64,
     busy_streams: u64,
 }
 
@@ -70,6 +79,7 @@ impl Admission {
             share: first_share,
             streams: BTreeMap::new(),
             unproved: VecDeque::new(),
+            scale: 1,
         }
     }
 
@@ -97,12 +107,12 @@ impl Admission {
         let stream = stream
             .filter(|it| it.received < it.credit)
             .ok_or(NoCredit)?;
-        stream.received += bytes as u64;
+        stream.received += bytes as u64 * self.scale;
         Ok(())
     }
 
     pub fn credit(&self, id: StreamId) -> u64 {
-        self.streams.get(&id).map_or(0, |stream| stream.credit)
+        self.streams.get(&id).map_or(0, |it| it.credit / self.scale)
     }
 
     pub fn may_close(&self) -> bool {
@@ -119,15 +129,26 @@ impl Admission {
             // What a long entry took beyond its credit comes out of the next.
             stream.base = stream.received.min(stream.credit);
         }
+        let used_share = most as f64 / self.stretch();
+        let ahead: f64 = self.unproved.iter().map(|block| block.used_share).sum();
         self.unproved.push_back(Closed {
             height,
             at: now,
+            in_log: Duration::ZERO,
             interval: self.interval,
-            used_share: most as f64 / self.stretch(),
+            used_share,
+            queued_share: (ahead + used_share) / (self.unproved.len() + 1) as f64,
             busy_streams,
         });
         self.interval = next_interval;
         self.raise_credits();
+    }
+
+    /// A majority has stored the close of the block at `height`.
+    pub fn handle_stored(&mut self, now: Duration, height: u64) {
+        if let Some(block) = self.unproved.iter_mut().find(|it| it.height == height) {
+            block.in_log = now - block.at;
+        }
     }
 
     /// A majority has signed every block up to `height`. True if that raises the credits.
@@ -136,11 +157,13 @@ impl Admission {
         while let Some(block) = self.unproved.pop_front_if(|block| block.height <= height) {
             // Just enough that closes wait for proofs, so that the slowest stage never idles.
             let wanted = block.interval * MAX_UNPROVED_BLOCKS as u32 + HICCUP / 2;
-            let factor = wanted.div_duration_f64(now - block.at);
+            // A full log looks like a slow one, so only so much is excused that its queue is no stall.
+            let excused = block.in_log.min(STALL / 2);
+            let factor = (wanted + excused).div_duration_f64(now - block.at);
             let fitting = (block.used_share * factor.min(2.0)) as u64;
             let recovered = self.first_share.min((self.share as f64 * factor) as u64);
             let share = match factor {
-                ..1.0 => self.share.min(fitting),
+                ..1.0 => self.share.min((block.queued_share * factor) as u64),
                 // Far from any limit, so it forgets a hiccup even if nobody uses the share.
                 2.0.. => self.share.max(fitting).max(recovered),
                 _ => self.share.max(fitting),

@@ -55,8 +55,8 @@ pub struct Sequencer {
     for_own_block: Vec<(bool, (StreamId, Bytes))>,
     /// No block is reserved until this one is closed.
     may_reserve_after: u64,
-    /// The sender of each entry in each group that is not stored yet, oldest first.
-    unstored: VecDeque<Vec<StreamId>>,
+    /// Each group that is not stored yet, oldest first: its entries' senders, and the block that it closes.
+    unstored: VecDeque<(Vec<StreamId>, Option<u64>)>,
     /// The streams that are owed a grant.
     owed: BTreeSet<StreamId>,
 }
@@ -95,6 +95,13 @@ impl Sequencer {
             unstored: VecDeque::new(),
             owed: BTreeSet::new(),
         }
+    }
+
+    /// For a simulation, in which each byte of an entry stands for so many.
+    #[must_use]
+    pub fn with_scale(mut self, scale: u64) -> Self {
+        self.admission.scale = scale.max(1);
+        self
     }
 
     pub fn closed_height(&self) -> u64 {
@@ -172,8 +179,12 @@ impl Sequencer {
     }
 
     /// A majority has stored the oldest group that was not stored yet.
-    pub fn handle_stored(&mut self) {
-        for id in self.unstored.pop_front().unwrap_or_default() {
+    pub fn handle_stored(&mut self, now: Duration) {
+        let (senders, closed) = self.unstored.pop_front().unwrap_or_default();
+        if let Some(height) = closed {
+            self.admission.handle_stored(now, height);
+        }
+        for id in senders {
             if let Some(stream) = self.streams.get_mut(&id) {
                 stream.stored += 1;
                 self.owed.insert(id);
@@ -228,7 +239,6 @@ impl Sequencer {
             }
         };
         let (senders, mut entries): (_, Vec<_>) = group.into_iter().unzip();
-        self.unstored.push_back(senders);
         if closes {
             // The least wait, so that one gateway's bad link to the pool slows nobody else.
             let waits = self.hints(now).map(|(_, hint)| hint.pool);
@@ -238,6 +248,7 @@ impl Sequencer {
             self.owed.extend(self.streams.keys());
             self.open_next_block();
         }
+        (self.unstored).push_back((senders, closes.then(|| self.closer.height())));
         Some(entries)
     }
 

@@ -78,11 +78,22 @@ struct Outcome {
 
 /// Gateways offer so many bytes each millisecond to a ledger that takes `capacity`.
 fn run(capacity: impl Fn(Duration) -> usize, offers: &[usize]) -> Outcome {
+    run_behind((ms(0), usize::MAX), capacity, offers)
+}
+
+/// The log writes so many bytes each millisecond, and has stored them `delay` later.
+fn run_behind(
+    (delay, log_capacity): (Duration, usize),
+    capacity: impl Fn(Duration) -> usize,
+    offers: &[usize],
+) -> Outcome {
     const RUN_MS: u64 = 120_000;
     let mut leader = Leader::new(offers.len() as u64);
     let (mut waiting, mut sent) = (vec![0; offers.len()], vec![0; offers.len()]);
     // For each unproved block: the bytes left to apply, and when it was closed.
     let (mut closed, mut open) = (VecDeque::new(), 0);
+    // For each group in the log: when it is stored, its bytes, and when it closed a block.
+    let (mut unstored, mut written_at) = (VecDeque::new(), ms(0));
     let (mut busy_ms, mut longest_wait) = (0, ms(0));
     let (mut last_late, mut last_held) = (ms(0), ms(0));
     for now in (1..=RUN_MS).map(ms) {
@@ -98,10 +109,16 @@ fn run(capacity: impl Fn(Duration) -> usize, offers: &[usize]) -> Outcome {
             last_held = now;
         }
         let (batches, close) = leader.poll(now);
-        leader.sequencer.handle_stored();
-        open += batches * ENTRY_BYTES;
-        if close.is_some() {
-            closed.push_back((std::mem::take(&mut open), now));
+        if batches > 0 || close.is_some() {
+            let bytes = batches * ENTRY_BYTES;
+            let writing = Duration::from_micros((1000 * bytes / log_capacity) as u64);
+            written_at = written_at.max(now) + writing;
+            unstored.push_back((written_at + delay, bytes, close.map(|_| now)));
+        }
+        while let Some((_, bytes, closed_at)) = unstored.pop_front_if(|it| it.0 <= now) {
+            leader.sequencer.handle_stored(now);
+            open += bytes;
+            closed.extend(closed_at.map(|at| (std::mem::take(&mut open), at)));
         }
         while let Some((_, since)) = closed.pop_front_if(|(left, _)| *left == 0) {
             leader.prove(now, true);
@@ -137,6 +154,44 @@ fn offered_three_times_its_capacity_the_ledger_stays_busy_and_blocks_stay_prompt
         );
         assert!(outcome.busy >= 0.97);
         assert!(outcome.longest_wait < ms(700));
+    }
+}
+
+#[test]
+fn a_delay_that_no_load_causes_leaves_the_ledger_busy_and_its_own_queue_short() {
+    for delay in [100, 200, 400, 600, 800].map(ms) {
+        for capacity in [1000, 10_000, 50_000, 100_000] {
+            let outcome = run_behind((delay, usize::MAX), |_| capacity, &[capacity; 3]);
+            let (busy, wait) = (outcome.busy, outcome.longest_wait);
+            println!("{delay:?}, {capacity} kB/s: {busy} {wait:?}");
+            assert!(busy >= 0.95);
+            assert!(wait < delay + ms(700));
+        }
+    }
+}
+
+#[test]
+fn a_small_block_that_is_late_behind_a_large_one_does_not_take_the_credit_away() {
+    let mut leader = Leader::new(1);
+    for (block, entries) in [(1, 100), (2, 1), (3, 1)] {
+        (0..entries).for_each(|_| _ = leader.send(ms(125 * block), 0).unwrap());
+        assert!(leader.poll(ms(125 * block)).1.is_some());
+    }
+    (0..3).for_each(|_| leader.prove(ms(850), true));
+    assert!(leader.poll(ms(850)).1.is_some());
+    // The three held 34 entries each, and took up to 1.7 times as long as is wanted.
+    let entries = std::iter::from_fn(|| leader.send(ms(851), 0).ok()).count();
+    assert!((20..=34).contains(&entries), "{entries}");
+}
+
+#[test]
+fn a_log_that_is_full_stays_busy_and_its_queue_is_bounded() {
+    for capacity in [1000, 10_000, 50_000, 100_000] {
+        let outcome = run_behind((ms(10), capacity), |_| 10 * capacity, &[capacity; 3]);
+        let (taken, wait) = (outcome.taken.iter().sum::<f64>(), outcome.longest_wait);
+        println!("{capacity} kB/s: {taken} {wait:?}");
+        assert!(taken >= 0.97 * capacity as f64);
+        assert!(wait < tally_timing::STALL);
     }
 }
 
@@ -225,7 +280,7 @@ fn entries_share_a_write_and_a_close_takes_along_whatever_waits() {
     assert_eq!(leader.send(ms(124), 0), Ok(2));
     assert!(matches!(leader.poll(ms(125)), (1, Some(_))));
     for stored in [[1, 1], [2, 1]] {
-        leader.sequencer.handle_stored();
+        leader.sequencer.handle_stored(ms(126));
         leader.poll(ms(126));
         assert_eq!([0, 1].map(|id| leader.grants[id].stored), stored);
     }
