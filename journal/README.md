@@ -193,6 +193,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [The chain clock, and blocks that stretch](closing-blocks.md)
 - [A chain clock that leaps, and trusts no date](leaps.md)
 - [One flow control](credits.md)
+- [A credit that is cut for load, and not for a slow log](credit-and-delay.md)
 - [How much the leader takes](ledger-admission.md)
 - [Leaving a slow leader](slow-replicas.md)
 - [Knowing that a tip is recent](freshness.md)

@@ -63,7 +63,7 @@ The script of crush-3, cut to four cores and with an unoptimised build, gave no 
 
 ## With a credit that binds
 
-The simulation does not scale the leader's credit, so it never binds in the runs above. [scaled-credit.patch](scaled-credit.patch) scales it, which is truer. With it, the gate as landed gave:
+The simulation did not scale the leader's credit, so it never bound in the runs above. Once it was scaled, which is truer, the gate as landed gave:
 
 | | All four troubles | Lags | Slows, stalls | Hands over, stalls |
 |---|---|---|---|---|
@@ -72,7 +72,7 @@ The simulation does not scale the leader's credit, so it never binds in the runs
 
 Narrow replicas' cores then paid 130, 127 and 55%, and were calm after 6, 1 and 1 s.
 **So the credit closes too far behind a way that is only long.** With slow disks the replicas were 31 to 57% busy in half of the seconds read, while payments waited and were refused. By `rules/admission.rs`, any block that takes over 425 ms to its proof cuts the share, whatever its size.
-The patch makes the country's test fail, rightly. It belongs with a mend of the credit, which was not tried.
+That made the country's test fail, rightly, until [the credit was mended](credit-and-delay.md).
 
 ## Wrong guesses
 
