@@ -177,6 +177,8 @@ fn a_small_block_that_is_late_behind_a_large_one_does_not_take_the_credit_away()
         (0..entries).for_each(|_| _ = leader.send(ms(125 * block), 0).unwrap());
         assert!(leader.poll(ms(125 * block)).1.is_some());
     }
+    // Credit that was granted is never taken back.
+    while leader.send(ms(400), 0).is_ok() {}
     (0..3).for_each(|_| leader.prove(ms(850), true));
     assert!(leader.poll(ms(850)).1.is_some());
     // The three held 34 entries each, and took up to 1.7 times as long as is wanted.
