@@ -50,6 +50,14 @@ It does show that two attempts carry one order, about how many orders a transact
 | | 0.6.0 opens that issuer's file | It opens, with the right balance, but calls the file damaged when asked for the statement |
 | `old_issuer.py` | 0.6.0 gives the same mints, racing the server or on a copy of its killed file, also with `--again` | It heard `committed` or `key_reused`. The supply was exact after 720 mints |
 
+## Changed tests
+
+The second reading is in the entries on [CI](changed-tests-0.7-ci.md#a-second-reader), [old upgrades](changed-tests-0.7-mender.md#a-second-reader) and [reservations](changed-tests-0.7-keeper.md). No limit, timing or seed was eased. Three changes were in no such list:
+
+- `a_disk_of_any_size_is_shown` moved with its code, and checks the share in place of the gauge.
+- Two tests of the lead call `poll_successor` where they called `poll_nearer`, which it has taken in.
+- The independent check upgrades role by role, where its order was random. That is narrower, and is [the order that the manual requires](bugs/birchwood-2-the-check-upgrades-in-a-forbidden-order.md).
+
 ## Not tested
 
 Wallets of 0.5.0, a closing or a loss of blocks in a file with piles, a pair of shop servers, and a power cut under a wallet file. No run had a new prover beside an old gateway, which the upgrade's order avoids.

@@ -142,6 +142,9 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - caveat-31: [A rotation can draw the keys that a stolen device holds (open)](caveat-31-rotation-draws-keys-that-a-stolen-device-holds.md)
 - caveat-32: [A parted pair gives opposite verdicts on one payment, and `paid` later turns into `withdrawn`](caveat-32-parted-pair-gives-opposite-verdicts-and-one-changes.md)
 - caveat-33: [While the notary is down, a rolling restart can stop the whole network](caveat-33-rolling-restart-stops-the-network-while-the-notary-is-down.md)
+- cedar-1: [The cancel of a list ended another device's accepted payment](cedar-1-cancel-of-a-list-ends-anothers-accepted-payment.md)
+- cedar-2: [A payment of 1 can pass for the account's own money](cedar-2-a-memo-passes-for-the-issuers-own-money.md)
+- cedar-3: [A replica that cannot fetch the reserved jobs gives no reason](cedar-3-a-replica-that-cannot-fetch-jobs-gives-no-reason.md)
 - cellar-1: [A silent store stopped reads that needed no store](cellar-1-silent-store-stops-reads-that-need-no-store.md)
 - cellar-2: [After every archive was lost, no new block had a path, so nothing was proved](cellar-2-archive-2-lost-archives-stop-every-payment.md)
 - cellar-3: [A restart left a hole in a mirror's mailbox index](cellar-3-restart-leaves-a-mirrors-mailbox-index-with-a-hole.md)
