@@ -25,6 +25,7 @@ Every entry is listed below, by topic. [The bugs](bugs/README.md) have a page of
 ## Releases
 
 Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.0 is 71001ba, 0.4.0 is 675d7b9a, 0.5.0 is 8614a585 and 0.6.0 is f7f2eda3.
+Older entries also use [former names](one-word-one-meaning.md) of some parts.
 
 ## The protocol
 
@@ -116,6 +117,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 
 ## The gateway
 
+- [Why a full gateway stayed full](refusals.md)
 - [What a transaction costs a gateway](gateway-costs.md)
 - [When a gateway sends its wallets away](gateway-health.md)
 - [One table for every transaction under way](gateway-table.md)
@@ -241,6 +243,7 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Judging on a replica that is short of cores](judging-first.md)
 - [Late claims with nothing cached](cold-claims.md)
 - [Where one log stops being enough](one-log.md)
+- [The ledger alone, with replicas on machines of their own](ledger-on-a-fleet.md)
 
 ## Operating, measuring and testing
 
@@ -299,6 +302,11 @@ Entries name releases by their commits: 0.1.0 is dcd3bff, 0.2.0 is 447d41e, 0.3.
 - [Tests changed after a trial of CI for 0.7](changed-tests-0.7-ci.md)
 - [Tests changed with the window of jobs](changed-tests-0.7-gate.md)
 - [The country's evening, with one gate and with reservations](country-with-a-gate.md)
+- [Do mirrors earn their place?](mirrors-race.md)
+- [The country's evening, with a window of jobs, mirrors and the scaler](country-with-a-window.md)
+- [The country's evening, with more gateways and with the leader cut off](country-with-room.md)
+- [Testing cancels, tills and a busy account](testing-cancels-and-tills.md)
+- [Trying the manual: the browser's wallet and the back end](trying-the-manual.md)
 - [Trying to lose an accepted payment](testing-reservations.md)
 
 ## Bugs

@@ -1,6 +1,6 @@
 # Where one log stops being enough
 
-Every replica stores and judges every transaction. This entry gathers what that costs, and says which limit comes first. The rates in the last column are worked out.
+Every replica stores and judges every transaction. This entry gathers what that costs, and says which limit comes first. The rates in the last column are worked out. [One run](ledger-on-a-fleet.md) has since checked the first row, and made 522,000.
 
 | Of one replica | Measured | It gives out at |
 |---|---|---|
