@@ -298,6 +298,7 @@ Older entries also use [former names](one-word-one-meaning.md) of some parts.
 - [The stairs at full size, with one gate and with reservations](stairs-with-a-gate.md)
 - [The ledger as lines of JSON](export.md)
 - [Testing the gate, the wallets' silence and open blocks](testing-the-gate.md)
+- [Testing the gate's window, the phones' probe, and reads that give way](testing-the-window.md)
 - [Tests changed with the end of earlier upgrades, and with tansy-2](changed-tests-0.7-mender.md)
 - [Tests changed after a trial of CI for 0.7](changed-tests-0.7-ci.md)
 - [Tests changed with the window of jobs](changed-tests-0.7-gate.md)

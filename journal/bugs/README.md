@@ -80,6 +80,10 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - birch-7: [A stolen till gave a payment another date, so a paid request read `open`](birch-7-stolen-till-redates-a-payment-so-a-paid-request-reads-open.md)
 - birch-8: [A stolen `pay` key made an order seem paid whose payee never saw it](birch-8-stolen-clerk-makes-an-order-seem-paid-that-its-payee-never-sees.md)
 - birch-9: [A watching collector claimed its own fee for ever](birch-9-collector-claims-its-own-fee-for-ever.md)
+- birchwood-1: [A late copy of a committed transaction was called stale](birchwood-1-committed-transaction-is-called-stale.md)
+- birchwood-2: [The whole independent check could not finish](birchwood-2-the-check-upgrades-in-a-forbidden-order.md)
+- birchwood-3: [The gate's `POOL_FULL` carries no header (open)](birchwood-3-gates-refusal-has-no-header.md)
+- birchwood-4: [After an overload of the replicas' links, nothing is paid (open)](birchwood-4-full-links-of-the-replicas-stay-full.md)
 - blackout-1: [A wallet missed the gaps between several outages](blackout-1-wallet-misses-the-gaps-between-outages.md)
 - bolt-1: [On a slow link, each sync waits for a marked note's block](bolt-1-sync-waits-for-a-marked-notes-block.md)
 - books-1: [After a closing, the repeat of a committed refund says "nothing was refunded", and the manual's next step pays it twice](books-1-repeated-refund-is-refused-after-a-closing.md)

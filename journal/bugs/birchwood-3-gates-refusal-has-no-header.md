@@ -1,6 +1,6 @@
 # birchwood-3: the gate's `POOL_FULL` carries no header (open)
 
-**Found by** `tests/independent/check one-machine` on starved cores, which counted 1,788 and 1,434 as `REFUSAL_FORM`. The examples that it printed all said "the network is full". Rank 3.
+**Found by** `tests/independent/check one-machine` on starved cores, which counted 1,788, 1,434 and 144 as `REFUSAL_FORM`. The examples that it printed all said "the network is full". Rank 3.
 
 **The promise.** [`Refusal.tip`](../../crates/net/api/proto/tally/v1/public.proto) holds the newest header with every `POOL_FULL`, for a device to prove against. Release 0.6.0 sent it when it shed a transaction.
 
