@@ -72,7 +72,8 @@ pub async fn find(operator: &Operator, reader: &CheckedReader, query: &str) -> R
         Query::Nullifier(it) => Found::Nullifier(views::nullifier(reader, it).await?),
         Query::Block(height) => Found::Block(views::block(reader, Some(height)).await?.into()),
         Query::Unclear => anyhow::bail!(
-            "give a whole id or its first {} digits, an address, a nullifier or a block's height",
+            "cannot look up \"{query}\": give a whole id or its first {} digits, an address, a \
+             nullifier or a block's height",
             2 * LEAST_ID_BYTES
         ),
         Query::Address(text) => Found::Account(views::account(reader, text, views::LATEST).await?),
