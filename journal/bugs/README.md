@@ -327,7 +327,8 @@ One file for each bug that was fixed or tried: who found it, its cause, the fix,
 - history-1: [Catching up from a peer's checkpoint spoilt the trees of spent notes](history-1-twin-checkpoint-file.md)
 - history-2: [A rolling restart during a backlog dropped accepted payments](history-2-rolling-restart-drops-accepted.md)
 - holds-offline-new-hold-is-not-found.md: [A new hold was `not_found` on a busy machine](holds-offline-new-hold-is-not-found.md)
-- hush-1: [A wallet is slow to say that no gateway can be reached (in part)](hush-1-wallet-is-slow-to-say-that-no-gateway-answers.md)
+- hush-1: [A wallet is slow to say that no gateway can be reached](hush-1-wallet-is-slow-to-say-that-no-gateway-answers.md)
+- tether-1: [A payment on the slowest link moved twice its bytes (open)](tether-1-payment-on-the-slowest-link-moves-twice-its-bytes.md)
 - inputs-1: [A search for inputs that make a server panic](inputs-1-search-for-panics.md)
 - ivory-1: [`payout` refuses a payroll that it used to pay](ivory-1-payout-refuses-a-payroll-that-it-can-pay.md)
 - ivory-2: [A long payroll still passes the check of funds, and stops after its first rows](ivory-2-long-payroll-passes-the-check-and-stops-at-the-cap.md)
