@@ -63,3 +63,11 @@ Shortening every stay, and not only those abroad, failed the simulation of a gat
 A gateway sent its wallets away once it added 50 ms more than twice the median's delay. Gateway 15 had lost half of its cores and added 50 to 99 ms, with receipts after about 490 ms. It refused up to 17,000 calls a second, looked well without them, and began again.
 A phone that is sent away loses a round trip of 50 to 200 ms, so the margin is now 100 ms. Of that run's 5,643 readings of a gateway's delay, 153 were over 54 ms and 27 over 104.
 A link that loses a fifth of its packets then no longer counted as slow, so losses count double, which leaves their threshold where it was.
+
+## The lower priority was taken out
+
+The script of crush-3 gives three replicas a quarter of one core between them. Its load first reads 1,000 accounts from the idle network, and that now ended with "no replica has answered in time".
+We ran it four times side by side. Both runs as built failed in their set-up. Both runs that began at nice 19, where no thread can be lowered further, got through it.
+So on a starved replica the priority starved reads even with no payment to serve, and no run had shown a gain from it. It is kept as [a patch](reads-give-way.patch), with its test. Reads still have threads of their own, and the leader is still spared.
+
+We had put the same message, seen once before, down to a busy machine. Both of the country's runs with [a window](country-with-a-window.md) and [more gateways](country-with-room.md) had the priority.

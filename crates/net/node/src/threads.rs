@@ -37,9 +37,6 @@ use self::{
     rota::Rota,
 };
 
-/// Such a thread gets a ninth of what another does, where they share a core. See `journal/reads-give-way.md`.
-const GIVING_WAY: i32 = 10;
-
 static THREADS: OnceLock<Threads> = OnceLock::new();
 
 struct Threads {
@@ -85,28 +82,6 @@ pub fn doors() -> io::Result<usize> {
         _ = threads.doors.set(doors.collect::<io::Result<_>>()?);
     }
     Ok(threads.doors.wait().len())
-}
-
-/// Has the calling thread give way to the process's others whenever cores are short.
-/// Only Linux keeps a priority for each thread.
-pub fn give_way() {
-    use rustix::process::{getpid, getpriority_process, setpriority_process};
-    if cfg!(target_os = "linux")
-        && let Ok(usual) = getpriority_process(Some(getpid()))
-    {
-        _ = setpriority_process(None, usual + GIVING_WAY);
-    }
-}
-
-/// For a server whose sessions bring only work that can wait: home and the doors [`give_way`].
-pub fn give_way_at_doors() -> io::Result<()> {
-    doors()?;
-    if let Some(threads) = THREADS.get() {
-        for taker in threads.doors.wait().iter().chain([&threads.home]) {
-            taker.runtime.spawn(async { give_way() });
-        }
-    }
-    Ok(())
 }
 
 /// The runtime that has a door at present, or the current one in a process with no home thread.

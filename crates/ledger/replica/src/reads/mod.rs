@@ -5,7 +5,7 @@
 //! only for each other, and take no more than the slow threads. Those that need the object store
 //! have threads of their own too. One whose caller has gone is dropped.
 //!
-//! All of these threads, the connections' too, give way to those that carry the log and the blocks.
+//! None of these threads, nor the connections', carries the log or the blocks.
 //!
 //! A read that the pacer holds back waits in the queue of its purpose, and is answered only once it may be
 //! sent. So it costs nothing meanwhile, and its answer is fresh.
@@ -117,7 +117,7 @@ impl Reads {
         archive: Arc<Archive>,
         damage: mpsc::Sender<StorageError>,
     ) -> Result<Arc<Self>> {
-        threads::give_way_at_doors()?;
+        threads::doors()?;
         let queue = || Arc::new(Queue::new(MAX_QUEUED_ON_A_SUBJECT, MAX_QUEUED));
         let keyring = serving.keyring.clone();
         let reads = Arc::new(Self {
@@ -153,7 +153,6 @@ impl Reads {
     }
 
     fn work(reads: &Weak<Self>, queue: &Queue, budget: fn() -> ReadLimit) {
-        threads::give_way();
         while let Some((call, deadline)) = queue.pop()
             && let Some(reads) = reads.upgrade()
         {
